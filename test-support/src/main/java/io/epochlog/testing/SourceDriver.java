@@ -27,6 +27,7 @@ public final class SourceDriver implements AutoCloseable {
 
   private final SourceReader reader;
   private final RowBatch rows;
+  private Runnable pollListener = () -> {};
 
   /** Creates a reader of {@code splitIds}, which start at {@code offsets} if they have one. */
   public SourceDriver(
@@ -37,6 +38,11 @@ public final class SourceDriver implements AutoCloseable {
             splitIds.stream()
                 .map(id -> new Split(id, VNODES, offsets.getOrDefault(id, ByteString.EMPTY)))
                 .toList());
+  }
+
+  /** Sets what runs after each poll, on the polling thread. */
+  public void setPollListener(Runnable listener) {
+    pollListener = listener;
   }
 
   public SourceReader getReader() {
@@ -85,6 +91,7 @@ public final class SourceDriver implements AutoCloseable {
             () -> {
               if (rows.getRowCount() < maxRowCount) {
                 reader.pollRows(rows, maxRowCount - rows.getRowCount(), 1 << 20);
+                pollListener.run();
               }
               assertThat(condition.getAsBoolean())
                   .as("%d rows, errors %s", rows.getRowCount(), reader.getErrors())

@@ -52,7 +52,11 @@ public final class JobFileParser {
     ConnectorSection section = entry.section();
     job.setSchema(Schemas.toMessage(entry.parseSchema(root)));
     ConnectorOptions options =
-        section.callConnector(() -> entry.factory().resolveOptions(section.getOptions()));
+        section.callConnector(
+            () ->
+                entry
+                    .factory()
+                    .resolveOptions(section.getOptions(), Schemas.fromMessage(job.getSchema())));
     JobSpec spec = job.setSource(entry.createSpec(options, job, Set.of())).build();
     List<SinkEntry> sinks = SinkEntry.parseSinks(connectors, root.getField("sinks"), spec);
     Source source = entry.createSource(connectors, spec, sinks);

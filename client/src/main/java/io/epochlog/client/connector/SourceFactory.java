@@ -37,6 +37,12 @@ public interface SourceFactory {
     return options;
   }
 
+  /** Like {@link #resolveOptions(ConnectorOptions)}, for a source that needs the job's schema. */
+  default ConnectorOptions resolveOptions(ConnectorOptions options, Schema schema)
+      throws IOException {
+    return resolveOptions(options);
+  }
+
   /**
    * Validates the options and creates the source, without I/O. Every supported key must be read
    * from {@code options} here, because a key that is never read is reported as unknown.

@@ -1,5 +1,7 @@
 package io.epochlog.worker.source;
 
+import io.epochlog.client.connector.CheckpointReader;
+import io.epochlog.client.connector.CheckpointReadingSource;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceMonitor;
@@ -9,7 +11,11 @@ import java.util.Optional;
 record CreatedSource(
     Source connector, boolean selfPaced, boolean canAddSplits, Optional<SourceMonitor> monitor) {
   /** Runs connector code. */
-  static CreatedSource prepareSource(Source connector, MemoryAccount account) {
+  static CreatedSource prepareSource(
+      Source connector, MemoryAccount account, CheckpointReader checkpoints) {
+    if (connector instanceof CheckpointReadingSource reading) {
+      reading.setCheckpointReader(checkpoints);
+    }
     connector.setMemoryAccount(account);
     return new CreatedSource(
         connector, connector.isSelfPaced(), connector.canAddSplits(), connector.getMonitor());

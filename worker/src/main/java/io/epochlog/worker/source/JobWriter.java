@@ -97,7 +97,11 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   /** Creates the source, with retries, and then starts to poll it. */
   void startSource(Callable<Source> sourceCreator) {
     caller.callSource(
-        () -> CreatedSource.prepareSource(sourceCreator.call(), resources.sourceAccount()),
+        () ->
+            CreatedSource.prepareSource(
+                sourceCreator.call(),
+                resources.sourceAccount(),
+                new CoordinatorCheckpointReader(context, resources.logId())),
         this::startPolling,
         failure -> {
           String error = "the source cannot be created on this worker: " + failure;

@@ -86,6 +86,12 @@ final class KeyDecoder {
     }
   }
 
+  /** Like {@link #decodeKey}, for a key that has a schema registry's header. */
+  void decodeRegistryKey(RowBuilder row, SourceRecord record) {
+    int start = record.getKeyStart();
+    registered.decodePayload(row, record.getData(), start, start + record.getKeyLength());
+  }
+
   private void setJson(RowBuilder row, byte[] data, int start, int end) {
     boolean hasFields = hasJsonFields(data, start, end);
     if (hasFields

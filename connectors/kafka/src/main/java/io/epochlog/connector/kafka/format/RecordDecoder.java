@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.format;
 
-import com.google.common.primitives.Ints;
 import io.epochlog.connector.text.FieldMapping;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
@@ -12,7 +11,6 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,10 +41,7 @@ public final class RecordDecoder {
     metadata = new MetadataColumns(schema, format);
     values = format.createValueDecoder(schema, target);
     placeholders = new PlaceholderCheck(schema, format);
-    valueKeyColumns =
-        Arrays.stream(mapping.findColumns(schema, FieldPath.VALUE_ROOT))
-            .filter(column -> Ints.contains(schema.getKeyIndexes(), column))
-            .toArray();
+    valueKeyColumns = format.findKeyColumns(schema, FieldPath.VALUE_ROOT);
     changeEvents =
         format.hasChangeEvents()
             ? new ChangeEventDecoder(schema, format, metadata, placeholders, valueKeyColumns)

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.format;
 
+import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -11,10 +12,12 @@ import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +124,25 @@ public final class RecordFormat {
           "envelope",
           "Debezium may repeat events and omit old values, so mode increment would give wrong sums; use mode upsert");
     }
+  }
+
+  /** Returns whether a key column has a path that begins at {@code root}, such as $topic. */
+  public boolean hasKeyColumnFrom(Schema schema, String root) {
+    return findKeyColumns(schema, root).length > 0;
+  }
+
+  /** Returns whether the records of one partition and record key all have the same schema key. */
+  public boolean takesKeyFromRecordKey(Schema schema) {
+    return Stream.of(KEY_ROOT, "$topic", "$partition")
+            .mapToInt(root -> findKeyColumns(schema, root).length)
+            .sum()
+        == schema.key().size();
+  }
+
+  int[] findKeyColumns(Schema schema, String root) {
+    return Arrays.stream(mapping.findColumns(schema, root))
+        .filter(column -> Ints.contains(schema.getKeyIndexes(), column))
+        .toArray();
   }
 
   /** Returns whether the schema's key may be another than that of the records' keys. */

@@ -1,15 +1,15 @@
 package io.epochlog.connector.kafka.source;
 
 import com.google.common.collect.Maps;
+import io.epochlog.client.connector.CheckpointReader;
+import io.epochlog.client.connector.CheckpointReadingSource;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
-import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceMonitor;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -20,25 +20,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /** The topics of a job. Each partition is one split. */
-final class KafkaSource implements Source, SourceMonitor {
+final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
   private static final int MAX_MONITOR_THREAD_COUNT = 4;
 
-  private final ConnectorOptions options;
   private final TopicSet topicSet;
   private final List<TopicSource> topics;
   private final InputCheck inputCheck;
-  private final Map<String, Map<Set<InputRequirement>, Boolean>> scanResultsByTopic =
-      new ConcurrentHashMap<>();
 
   KafkaSource(ConnectorOptions options, Schema schema, Set<InputRequirement> requirements) {
     TopicSet parsed = TopicSet.parse(options);
-    this.options = options;
+
     topicSet = parsed;
     topics =
         parsed.names().stream()
@@ -70,13 +66,22 @@ final class KafkaSource implements Source, SourceMonitor {
     inputCheck.checkUpdate(
         Maps.toMap(
             previousTopics.names(),
-            name -> KafkaOptions.parse(previousTopics.selectOptions(previous, name))),
-        options.findChangedKeys(previous));
+            name -> KafkaOptions.parse(previousTopics.selectOptions(previous, name))));
+  }
+
+  public boolean checksKeyPlacement() {
+    return topics.getFirst().getOptions().keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE;
   }
 
   @Override
-  public void checkAddedColumns() throws IOException {
-    inputCheck.checkAddedColumns();
+  public void setCheckpointReader(CheckpointReader checkpoints) {
+    for (TopicSource topic : topics) {
+      topic.setCheckpointReader(
+          () ->
+              checkpoints
+                  .fetchSplits()
+                  .thenApply(splits -> topicSet.selectSplits(splits, topic.getName())));
+    }
   }
 
   @Override
@@ -88,8 +93,7 @@ final class KafkaSource implements Source, SourceMonitor {
           new SavedRowsCheck(
               topic.getOptions(),
               inputCheck.schema(),
-              topicSet.selectSplits(splits, topic.getName()),
-              scanResultsByTopic.computeIfAbsent(topic.getName(), _ -> new ConcurrentHashMap<>()));
+              topicSet.selectSplits(splits, topic.getName()));
       unproven.addAll(check.findUnprovenRequirements(gained));
     }
     return unproven;
@@ -100,13 +104,10 @@ final class KafkaSource implements Source, SourceMonitor {
       Set<InputRequirement> previous, List<Split> splits) {
     Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
     for (TopicSource topic : topics) {
-      if (topic.gainsKeyOrder(previous)) {
-        List<Split> partitions = topicSet.selectSplits(splits, topic.getName());
+      if (topic.needsNewClaims(topicSet.selectSplits(splits, topic.getName()))) {
         valuesByKey.put(
-            topicSet.formatKey(TopicBaseline.KEY_ORDER_OFFSETS, topic.getName()),
-            topic.getOptions().getPositions(partitions, partitions.size()).stream()
-                .map(position -> Long.toString(position.offset()))
-                .toList());
+            topicSet.formatKey(TopicState.PLACEMENT_GENERATION, topic.getName()),
+            List.of(Integer.toString(topic.getOptions().state().placementGeneration() + 1)));
       }
     }
     return valuesByKey;

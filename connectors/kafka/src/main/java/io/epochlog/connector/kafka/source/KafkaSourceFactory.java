@@ -14,6 +14,8 @@ import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
+import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,6 +46,36 @@ public final class KafkaSourceFactory implements SourceFactory {
             (_, topic) -> resolveTopic(topic));
   }
 
+  /** Also chooses the check of key order, even if only a later sink may need it. */
+  @Override
+  public ConnectorOptions resolveOptions(ConnectorOptions options, Schema schema)
+      throws IOException {
+    return TopicSet.parse(options)
+        .resolveOptions(
+            resolveOptions(options),
+            (_, topic) ->
+                selectKeyOrderCheck(KafkaOptions.parse(topic), schema).storeChoice(topic));
+  }
+
+  private static KafkaOptions.KeyOrderCheck selectKeyOrderCheck(KafkaOptions options, Schema schema)
+      throws IOException {
+    if (options.keyOrderCheck() != KafkaOptions.KeyOrderCheck.AUTO) {
+      return options.keyOrderCheck();
+    }
+    if (schema.key().isEmpty() || options.topicCount() > 1) {
+      return KafkaOptions.KeyOrderCheck.SINK;
+    }
+    if (!options.canMoveKeys(schema)) {
+      return KafkaOptions.KeyOrderCheck.SOURCE;
+    }
+    PlacementSample sample = new PlacementSample(options, schema, PlacementRules.ALL);
+    sample.addRecentRecords();
+    sample.addUnreadRecords(options.state().startOffsets());
+    return sample.isConclusive()
+        ? KafkaOptions.KeyOrderCheck.SOURCE
+        : KafkaOptions.KeyOrderCheck.SINK;
+  }
+
   /** Fixes the topic's id and the start and end offsets, so that no restart can change them. */
   private static ConnectorOptions resolveTopic(ConnectorOptions options) throws IOException {
     KafkaOptions parsed = KafkaOptions.parse(options);
@@ -55,36 +87,25 @@ public final class KafkaSourceFactory implements SourceFactory {
           TopicGuard.checkTopicId(parsed, topic.topicId());
           int partitionCount = topic.partitions().size();
           checkDeclaredPartitions(parsed, partitionCount);
-          checkOffsets(options, "start", parsed.startOffsets(), partitionCount);
-          checkOffsets(options, "end", parsed.endOffsets(), partitionCount);
+          checkOffsets(options, "start", parsed.state().startOffsets(), partitionCount);
+          checkOffsets(options, "end", parsed.state().endOffsets(), partitionCount);
           List<Long> startOffsets =
-              parsed.startOffsets().isEmpty()
+              parsed.state().startOffsets().isEmpty()
                   ? admin.fetchOffsets(partitionCount, parsed.getStartSpec())
-                  : parsed.startOffsets();
+                  : parsed.state().startOffsets();
           ConnectorOptions resolved =
               options
-                  .withOption(KafkaOptions.TOPIC_ID, topic.topicId().toString())
-                  .withOption(KafkaOptions.START_OFFSETS, KafkaOptions.formatNumbers(startOffsets))
+                  .withOption(TopicState.TOPIC_ID, topic.topicId().toString())
+                  .withOption(TopicState.START_OFFSETS, TopicState.formatNumbers(startOffsets))
                   .withOption(
-                      KafkaOptions.START_EPOCHS,
-                      KafkaOptions.formatNumbers(admin.fetchLeaderEpochs(startOffsets)));
+                      TopicState.START_EPOCHS,
+                      TopicState.formatNumbers(admin.fetchLeaderEpochs(startOffsets)));
           if (parsed.end() == KafkaOptions.End.LATEST) {
             List<Long> offsets = admin.fetchOffsets(partitionCount, OffsetSpec.latest());
             resolved =
-                resolved.withOption(KafkaOptions.END_OFFSETS, KafkaOptions.formatNumbers(offsets));
+                resolved.withOption(TopicState.END_OFFSETS, TopicState.formatNumbers(offsets));
           }
-          resolved = TopicBaseline.measureTopic(resolved, admin);
-          List<Long> ends = TopicBaseline.parse(resolved).endOffsets();
-          if (!ends.equals(startOffsets) && parsed.declaredPartitionCount() > 0) {
-            resolved =
-                resolved.withOption(
-                    KafkaOptions.Stage.END_OFFSETS, KafkaOptions.formatNumbers(startOffsets));
-          } else if (!ends.equals(startOffsets)
-              && partitionCount > 1
-              && parsed.end() != KafkaOptions.End.LATEST) {
-            resolved = resolved.withOption(ORDER_BARRIER_KEY, KafkaOptions.formatNumbers(ends));
-          }
-          return resolved;
+          return TopicBaseline.measureTopic(resolved, admin);
         });
   }
 
@@ -199,14 +220,8 @@ public final class KafkaSourceFactory implements SourceFactory {
 
   private static SourceUpdate addTopic(ConnectorOptions options) throws IOException {
     ConnectorOptions resolved = resolveTopic(options);
-    KafkaOptions parsed = KafkaOptions.parse(resolved);
     return new SourceUpdate(
-        resolved,
-        TopicSource.listSplitIds(parsed.startOffsets().size()),
-        parsed.stage().isOpen()
-            ? "the records of topic " + parsed.topic() + " are released in stages"
-            : "",
-        /* orderBarrier= */ false);
+        resolved, TopicSource.listSplitIds(TopicState.parse(resolved).startOffsets().size()));
   }
 
   /** The generated corrections directory stays where it is, even if the job file has moved. */
@@ -226,24 +241,27 @@ public final class KafkaSourceFactory implements SourceFactory {
       SourceState other, ConnectorOptions options, List<String> splitIds) {
     KafkaOptions previous = KafkaOptions.parse(other.options());
     KafkaOptions next = KafkaOptions.parse(options);
-    if (!previous.topicId().equals(next.topicId())) {
+    if (!previous.state().topicId().equals(next.state().topicId())) {
       return Optional.empty();
     }
     List<Integer> partitions = splitIds.stream().map(Integer::valueOf).toList();
     List<PartitionPosition> positions =
-        previous.getPositions(other.splits(), partitions.stream().reduce(-1, Math::max) + 1);
+        previous
+            .state()
+            .getPositions(other.splits(), partitions.stream().reduce(-1, Math::max) + 1);
     for (int partition : partitions) {
       long start =
           Math.max(
-              previous.getStartPosition(partition).offset(),
-              next.getStartPosition(partition).offset());
+              previous.state().getStartPosition(partition).offset(),
+              next.state().getStartPosition(partition).offset());
       // An earlier release could set an end that the job had passed. Without a baseline, a saved
       // offset beyond the end is only that of the last fetch.
       long previousEnd =
-          previous.baseline().endOffsets().isEmpty()
-              ? previous.getEndOffset(partition)
-              : Math.max(previous.getEndOffset(partition), positions.get(partition).offset());
-      long end = Math.min(previousEnd, next.getEndOffset(partition));
+          previous.state().baseline().endOffsets().isEmpty()
+              ? previous.state().getEndOffset(partition)
+              : Math.max(
+                  previous.state().getEndOffset(partition), positions.get(partition).offset());
+      long end = Math.min(previousEnd, next.state().getEndOffset(partition));
       if (start < end && (other.active() || start < positions.get(partition).offset())) {
         return Optional.of(
             "topic %s, partition %d from offset %d".formatted(next.topic(), partition, start));

@@ -70,7 +70,7 @@ final class LagMeter {
     List<Long> sampleEnds = new ArrayList<>();
     for (int partition = 0; partition < count; partition++) {
       long start = Math.max(offsets.get(partition), firsts.get(partition));
-      ends.set(partition, Math.min(ends.get(partition), options.getEndOffset(partition)));
+      ends.set(partition, Math.min(ends.get(partition), options.state().getEndOffset(partition)));
       Sample sample = samples.get(partition);
       boolean isOld = start < recents.get(partition);
       boolean needsSample =

@@ -5,37 +5,35 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
+import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition's saved records have shown, for the checks of later ones. Unless it is empty, it
  * is a prefix of the split's offset. Confined to the partition's reader.
+ *
+ * <p>Release 0.3.0 can read the prefix: its own fields keep their positions, with neutral values,
+ * and it ignores those that follow.
  */
 public final class PartitionHistory {
-  public static final long NO_GAP = Long.MAX_VALUE;
   private static final byte FORMAT_VERSION = 4;
-  private static final long NO_MOVED_KEY = -1;
+
+  /** The size of release 0.3.0's sample of record keys. */
+  private static final int FORMER_SAMPLE_BYTES = 64;
+
+  /** The integers that release 0.3.0 reads after that sample. */
+  private static final int FORMER_INTEGER_COUNT = 5;
 
   private final FieldHistory fields = new FieldHistory();
-  private final long[] keySlots = new long[2 * RecordKeySample.SAVED_SLOT_COUNT];
-  private boolean hasCoarseKey;
-  private long gapOffset = NO_GAP;
-  private int gapLossCount;
-  private long watchEndMillis;
-  private int hashMask;
-  private boolean hasMixedPlacement;
-
-  /** The {@link KafkaOptions#getPlanId} under which a key has moved. */
-  private long movedKeyPlanId = NO_MOVED_KEY;
-
-  private TriggeredWatch.@Nullable Trigger trigger;
+  private int formerPartitionerMask;
+  private boolean isBehind;
+  private @Nullable PlacementClaim claim;
   private ByteString remainder;
 
   /** Reads the prefix of a split's offset, if it has one. */
-  PartitionHistory(ByteString offset) {
+  public PartitionHistory(ByteString offset) {
     remainder = offset;
     if (offset.isEmpty() || offset.byteAt(0) != FORMAT_VERSION) {
       return;
@@ -43,26 +41,14 @@ public final class PartitionHistory {
     try {
       CodedInputStream input = offset.substring(1).newCodedInput();
       fields.readFields(input);
-      hasCoarseKey = input.readBool();
-      gapOffset = input.readInt64();
-      gapLossCount = input.readInt32();
-      watchEndMillis = input.readInt64();
+      skipIntegers(input, 4);
       remainder = input.readBytes();
-      if (!input.isAtEnd()) {
-        hashMask = input.readInt32();
-        hasMixedPlacement = input.readBool();
-        movedKeyPlanId = input.readSInt64();
-      }
-      for (int index = 0; index < keySlots.length && !input.isAtEnd(); index++) {
-        keySlots[index] = input.readFixed64();
-      }
-      // An unused field.
-      var _ = input.isAtEnd() ? 0 : input.readSInt64();
-      if (!input.isAtEnd()) {
-        trigger =
-            new TriggeredWatch.Trigger(
-                input.readInt64(), input.readInt64(), input.readSInt64(), input.readInt64());
-      }
+      formerPartitionerMask = input.isAtEnd() ? 0 : input.readInt32();
+      skipIntegers(input, 2);
+      input.skipRawBytes(input.isAtEnd() ? 0 : FORMER_SAMPLE_BYTES);
+      skipIntegers(input, FORMER_INTEGER_COUNT);
+      isBehind = !input.isAtEnd() && input.readBool();
+      claim = input.isAtEnd() ? null : PlacementClaim.readClaim(input);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -76,43 +62,26 @@ public final class PartitionHistory {
 
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
-    boolean hasSuffix =
-        trigger != null
-            || Arrays.stream(keySlots).anyMatch(slot -> slot != 0)
-            || hashMask != 0
-            || hasMixedPlacement
-            || movedKeyPlanId != NO_MOVED_KEY;
-    if (fields.isEmpty()
-        && !hasCoarseKey
-        && gapOffset == NO_GAP
-        && watchEndMillis == 0
-        && !hasSuffix) {
+    boolean hasSuffix = isBehind || claim != null;
+    if (fields.isEmpty() && !hasSuffix) {
       return offset;
     }
     ByteString.Output encoded = ByteString.newOutput();
     try {
-      CodedOutputStream output = CodedOutputStream.newInstance(encoded, /* bufferSize= */ 128);
+      CodedOutputStream output = CodedOutputStream.newInstance(encoded, /* bufferSize= */ 256);
       output.writeRawByte(FORMAT_VERSION);
       fields.writeFields(output);
-      output.writeBoolNoTag(hasCoarseKey);
-      output.writeInt64NoTag(gapOffset);
-      output.writeInt32NoTag(gapLossCount);
-      output.writeInt64NoTag(watchEndMillis);
+      writeIntegers(output, 0, Long.MAX_VALUE, 0, 0);
       output.writeBytesNoTag(offset);
       if (hasSuffix) {
-        output.writeInt32NoTag(hashMask);
-        output.writeBoolNoTag(hasMixedPlacement);
-        output.writeSInt64NoTag(movedKeyPlanId);
-        for (long slot : keySlots) {
-          output.writeFixed64NoTag(slot);
-        }
-        output.writeSInt64NoTag(0);
+        writeIntegers(
+            output, claim != null && claim.isAgreed() ? claim.rules().partitionerMask() : 0, 0, 1);
+        output.writeRawBytes(new byte[FORMER_SAMPLE_BYTES]);
+        writeIntegers(output, 0, -1, 0, 0, 0);
+        output.writeBoolNoTag(isBehind);
       }
-      if (trigger != null) {
-        output.writeInt64NoTag(trigger.planId());
-        output.writeInt64NoTag(trigger.offset());
-        output.writeSInt64NoTag(trigger.timestampMillis());
-        output.writeInt64NoTag(trigger.endMillis());
+      if (claim != null) {
+        claim.writeClaim(output);
       }
       output.flush();
     } catch (IOException e) {
@@ -125,82 +94,37 @@ public final class PartitionHistory {
     return fields;
   }
 
-  /** Returns the slots that {@link RecordKeySample} changes in place. */
-  long[] getKeySlots() {
-    return keySlots;
+  /** Returns the partitioners that release 0.3.0 has found to place the records, or 0. */
+  public int getFormerPartitionerMask() {
+    return formerPartitionerMask;
   }
 
-  /** Returns whether one record key has had several values of the schema's key. */
-  boolean hasCoarseKey() {
-    return hasCoarseKey;
+  public @Nullable PlacementClaim getClaim() {
+    return claim;
   }
 
-  void markCoarseKey() {
-    hasCoarseKey = true;
+  void setClaim(PlacementClaim newClaim) {
+    claim = newClaim;
   }
 
-  /**
-   * Returns the first offset that compaction removed after the submission and after the accepted
-   * loss {@code lossCount}, or {@link #NO_GAP}.
-   */
-  long getGapOffset(int lossCount) {
-    return lossCount == gapLossCount ? gapOffset : NO_GAP;
+  /** Returns whether unread records were known to exist while the topic had the job's count. */
+  boolean isBehind() {
+    return isBehind;
   }
 
-  void addGap(long offset, int lossCount) {
-    gapOffset = Math.min(getGapOffset(lossCount), offset);
-    gapLossCount = lossCount;
+  void setBehind(boolean behind) {
+    isBehind = behind;
   }
 
-  /** Returns the end time of the last {@link KeyMoveWatch} that has ended, or 0. */
-  long getWatchEndMillis() {
-    return watchEndMillis;
+  private static void skipIntegers(CodedInputStream input, int count) throws IOException {
+    for (int index = 0; index < count && !input.isAtEnd(); index++) {
+      var _ = input.readInt64();
+    }
   }
 
-  void setWatchEndMillis(long endMillis) {
-    watchEndMillis = endMillis;
-  }
-
-  /** Returns the standard hashes that {@link PlacementCheck} expects to place each record, or 0. */
-  int getHashMask() {
-    return hashMask;
-  }
-
-  void setHashMask(int mask) {
-    hashMask = mask;
-  }
-
-  /** Returns whether a record has failed to match those hashes although no key had moved. */
-  boolean hasMixedPlacement() {
-    return hasMixedPlacement;
-  }
-
-  void markMixedPlacement() {
-    hasMixedPlacement = true;
-  }
-
-  /** Returns whether a {@link TriggeredWatch} has found a moved key since the last plan. */
-  boolean hasMovedKey(KafkaOptions options) {
-    return !options.stage().isOpen() && movedKeyPlanId == options.getPlanId();
-  }
-
-  void markMovedKey(KafkaOptions options) {
-    movedKeyPlanId = options.getPlanId();
-  }
-
-  /** Returns the record that has started a watch since the last plan, unless that has finished. */
-  TriggeredWatch.@Nullable Trigger getTrigger(KafkaOptions options) {
-    return trigger != null && trigger.planId() == options.getPlanId() ? trigger : null;
-  }
-
-  void setTrigger(TriggeredWatch.@Nullable Trigger newTrigger) {
-    trigger = newTrigger;
-  }
-
-  /** Returns whether there was a mark. */
-  boolean clearMovedKey() {
-    boolean wasMarked = movedKeyPlanId != NO_MOVED_KEY;
-    movedKeyPlanId = NO_MOVED_KEY;
-    return wasMarked;
+  private static void writeIntegers(CodedOutputStream output, long... values) throws IOException {
+    for (long value : values) {
+      output.writeInt64NoTag(value);
+    }
   }
 }

@@ -11,15 +11,22 @@ import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
+import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns one partition's fetched records into rows, and keeps the position that follows them. */
 final class PartitionReader {
+  private static final Logger LOG = LoggerFactory.getLogger(PartitionReader.class);
+
   /** Without a correction a rejected record can only disappear, by compaction, which is rare. */
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -28,7 +35,7 @@ final class PartitionReader {
   private static final long RESUME_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final SplitError STAGE_END =
       new SplitError(
-          "keys may move between partitions in the next records, so the sinks must catch up first; run job update, which continues behind an order barrier",
+          "an earlier release has not finished the update of partitions; run job update again",
           /* inputRejected= */ true);
 
   /** Bounds the time of a poll among records that yield no row. */
@@ -42,16 +49,15 @@ final class PartitionReader {
   private final RecordHandler handler;
   private final PendingDeadLetters letters;
   private final PartitionHistory history;
-  private final KeyMoveWatch watch;
-  private final PlacementCheck placement;
+  private final TopicGuard guard;
+
+  /** Null if no key can be in two partitions. */
+  private final @Nullable PlacementCheck placement;
 
   /** Null unless the partition's first change event needs the columns of the topic's snapshot. */
   private @Nullable SnapshotSample snapshotSample;
 
   private @Nullable CompletableFuture<BitSet> snapshotColumns;
-
-  /** Null if no sink needs it. */
-  private final @Nullable RecordKeySample keySample;
 
   private final long endOffset;
 
@@ -60,12 +66,15 @@ final class PartitionReader {
 
   private PartitionPosition position;
 
+  /** The claim at the last call of {@link #getOffset}. */
+  private PlacementClaim encodedClaim;
+
   /** Null after a change. */
   private @Nullable ByteString encodedOffset;
 
   private @Nullable SplitError decoderError;
   private @Nullable ChunkQueue queue;
-  private boolean isWaitingForWatch;
+
   private int recordIndex;
   private @Nullable SplitError rejection;
   private long rejectionNanos;
@@ -79,10 +88,8 @@ final class PartitionReader {
       Fetcher fetcher,
       RecordHandler handler,
       PendingDeadLetters letters,
-      KeyMoveWatch watch,
-      TriggeredWatch triggeredWatch,
       SnapshotSample snapshotSample,
-      @Nullable RecordKeySample keySample) {
+      @Nullable PlacementCheck placement) {
     options = guard.options();
     this.split = split;
     this.splitId = splitId;
@@ -90,35 +97,29 @@ final class PartitionReader {
     this.fetcher = fetcher;
     this.handler = handler;
     this.letters = letters;
-    this.watch = watch;
-    this.keySample = keySample;
+    this.guard = guard;
+    this.placement = placement;
+    encodedClaim = PlacementClaim.getClaim(options, split);
     history = new PartitionHistory(split.offset());
-    for (long column : options.stage().largeColumns()) {
+    for (long column : options.state().largeColumns()) {
       history.getFields().getLargeColumns().set((int) column);
-    }
-    if (keySample != null && history.hasCoarseKey()) {
-      keySample.markCoarseKey();
     }
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();
-    position = options.getPosition(split);
-    limitOffset = Math.min(endOffset, options.stage().getEndOffset(partition));
-    placement =
-        new PlacementCheck(
-            guard,
-            partition,
-            position.offset(),
-            history,
-            () -> encodedOffset = null,
-            triggeredWatch);
-    long startOffset = options.getStartPosition(partition).offset();
+    position = options.state().getPosition(split);
+    List<Long> stageEnds = options.state().stageEndOffsets();
+    limitOffset =
+        stageEnds.isEmpty()
+            ? endOffset
+            : Math.min(endOffset, TopicState.getOrZero(stageEnds, partition));
+    long startOffset = options.state().getStartPosition(partition).offset();
     // The snapshot's columns were checked in the old partitions before a new one is added.
     boolean needsSample =
         options.format().hasChangeEvents()
             && position.offset() == startOffset
-            && partition < options.startOffsets().size()
-            && (options.startOffsets().size() > 1 || startOffset > 0);
+            && partition < options.state().startOffsets().size()
+            && (options.state().startOffsets().size() > 1 || startOffset > 0);
     this.snapshotSample = needsSample ? snapshotSample : null;
   }
 
@@ -127,8 +128,10 @@ final class PartitionReader {
   }
 
   ByteString getOffset() {
-    if (keySample != null && keySample.hasCoarseKey() && !history.hasCoarseKey()) {
-      history.markCoarseKey();
+    if (placement != null
+        && (encodedOffset == null || !placement.getClaim().equals(encodedClaim))) {
+      encodedClaim = placement.getClaim();
+      history.setClaim(encodedClaim);
       encodedOffset = null;
     }
     if (encodedOffset == null) {
@@ -138,7 +141,7 @@ final class PartitionReader {
   }
 
   boolean isFinished() {
-    return position.offset() >= endOffset && letters.isEmpty() && !lacksKeys();
+    return position.offset() >= endOffset && letters.isEmpty();
   }
 
   @Nullable SplitError getError() {
@@ -147,18 +150,10 @@ final class PartitionReader {
     if (delay != null) {
       return delay;
     }
-    if (lacksKeys()) {
-      return new SplitError(
-          RecordKeySample.describeGap(options, partition, getGapOffset()),
-          /* inputRejected= */ true);
-    }
     if (position.offset() >= limitOffset) {
       return position.offset() >= endOffset ? null : STAGE_END;
     }
     SplitError fetchError = queue == null ? null : queue.getError();
-    if (fetchError == null && (isWaitingForWatch || placement.isStopped())) {
-      return isWatched() && !placement.isStopped() ? watch.getError() : placement.getError();
-    }
     return rejection == null || (fetchError != null && fetchError.inputRejected())
         ? fetchError
         : rejection;
@@ -179,10 +174,7 @@ final class PartitionReader {
     if (letters.removePublishedOffsets()) {
       encodedOffset = null;
     }
-    finishWatch(inputListener);
-    placement.pollWatch(inputListener);
-    if (lacksKeys() || placement.isStopped()) {
-      closeQueue();
+    if (!pollProposal(inputListener)) {
       return 0;
     }
     if (queue == null
@@ -197,8 +189,9 @@ final class PartitionReader {
     long inputBytes = 0;
     while (queue != null && recordCount < MAX_RECORDS_PER_POLL && inputBytes < maxInputBytes) {
       RecordChunk chunk = queue.peekChunk();
+      updateBehind();
       if (chunk == null
-          || !admitChunk(chunk, inputListener)
+          || !addSnapshotColumns(chunk, inputListener)
           || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit, inputListener)) {
         return inputBytes;
       }
@@ -222,37 +215,71 @@ final class PartitionReader {
     if (queue != null) {
       fetcher.closeQueue(queue);
       queue = null;
-      isWaitingForWatch = false;
     }
   }
 
-  /** The end is saved, so that no later reader repeats the scan. */
-  private void finishWatch(Runnable inputListener) {
-    if (isWatched() && watch.isFinished()) {
-      history.setWatchEndMillis(options.stage().watchEndMillis());
-      encodedOffset = null;
-    } else if (isWatched() && watch.isExpired() && position.offset() < limitOffset) {
-      watch.requestScan(inputListener);
+  /** Returns false while the partition waits for the others to agree on a placement rule. */
+  private boolean pollProposal(Runnable inputListener) {
+    PlacementCheck.Result result =
+        placement == null ? PlacementCheck.Result.ACCEPTED : placement.pollProposal(inputListener);
+    if (result == PlacementCheck.Result.REJECTED) {
+      stopAtMisplacement();
     }
+    return result != PlacementCheck.Result.PENDING;
   }
 
-  /** Returns whether the chunk's records may become rows now. */
-  private boolean admitChunk(RecordChunk chunk, Runnable inputListener) {
-    isWaitingForWatch =
-        isWatched() && !watch.isReleased(partition, Math.min(chunk.getEnd().offset(), limitOffset));
-    if (isWaitingForWatch) {
-      watch.requestScan(inputListener);
-      return false;
+  /** Removes the rows from {@code firstRow} unless they pass. Returns whether the record does. */
+  private boolean checkPlacement(RecordChunk chunk, RowBatch output, int firstRow) {
+    if (placement == null) {
+      return true;
     }
-    isWaitingForWatch = !placement.admitChunk(chunk, limitOffset, isWatched(), inputListener);
-    if (isWaitingForWatch || !addSnapshotColumns(chunk, inputListener)) {
-      return false;
+    PlacementCheck.Result result = PlacementCheck.Result.PENDING;
+    try {
+      result =
+          placement.checkRows(handler.getRecord(partition, chunk, recordIndex), output, firstRow);
+    } finally {
+      if (result != PlacementCheck.Result.ACCEPTED) {
+        output.removeRows(firstRow, output.getRowCount());
+      }
     }
-    if (keySample != null && chunk.getNewGapOffset() < Math.min(limitOffset, getGapOffset())) {
-      history.addGap(chunk.getNewGapOffset(), options.baseline().getLossCount());
+    if (result == PlacementCheck.Result.ACCEPTED) {
+      return true;
+    }
+    rejectedOffset = chunk.getEntry(recordIndex).offset();
+    if (result == PlacementCheck.Result.PENDING) {
+      rejection = null;
+    } else if (options.state().skippedRecords().containsRecord(partition, rejectedOffset)) {
+      LOG.warn("{}: skipped the record because job skip named it", describeRecord(chunk));
+      return true;
+    } else {
+      stopAtMisplacement();
+    }
+    closeQueue();
+    return false;
+  }
+
+  private void stopAtMisplacement() {
+    rejection =
+        new SplitError(
+            "%s, run job update, and reload any keys that a producer has moved; or drop the record with epochlog job skip JOB %s:%d:%d"
+                .formatted(
+                    guard.describeMisplacement(options.describePosition(partition, rejectedOffset)),
+                    options.topic(),
+                    partition,
+                    rejectedOffset),
+            /* inputRejected= */ true);
+    rejectionNanos = System.nanoTime();
+  }
+
+  /** Records for {@link PartitionIncrease} whether another split may have overtaken a record. */
+  private void updateBehind() {
+    long highWatermark = queue == null ? -1 : queue.getConfirmedHighWatermark();
+    boolean isBehind =
+        position.offset() < highWatermark && (placement != null || options.topicCount() > 1);
+    if (highWatermark >= 0 && isBehind != history.isBehind()) {
+      history.setBehind(isBehind);
       encodedOffset = null;
     }
-    return !lacksKeys();
   }
 
   /** Returns false until a sample is complete. */
@@ -283,21 +310,6 @@ final class PartitionReader {
     history.getFields().getSnapshotColumns().or(snapshotColumns.join());
     snapshotSample = null;
     return true;
-  }
-
-  private boolean isWatched() {
-    return history.getWatchEndMillis() < options.stage().watchEndMillis();
-  }
-
-  /** A coarse record key may show only after the gap, in which case the partition stops then. */
-  private boolean lacksKeys() {
-    return keySample != null
-        && keySample.hasCoarseKey()
-        && getGapOffset() != PartitionHistory.NO_GAP;
-  }
-
-  private long getGapOffset() {
-    return history.getGapOffset(options.baseline().getLossCount());
   }
 
   /** Returns whether the rest of the chunk lies at or beyond the limit, or there is none. */
@@ -336,10 +348,7 @@ final class PartitionReader {
     try {
       int rowCount = output.getRowCount();
       handler.appendRow(partition, chunk, recordIndex, output, split.vnodes());
-      if (keySample != null && output.getRowCount() > rowCount) {
-        keySample.addRecord(chunk, recordIndex, output, history.getKeySlots());
-      }
-      return true;
+      return checkPlacement(chunk, output, rowCount);
     } catch (InputException e) {
       rejectedOffset = chunk.getEntry(recordIndex).offset();
       boolean hasTopic = options.deadLetters().isEnabled();
@@ -409,6 +418,7 @@ final class PartitionReader {
     }
     position = next;
     encodedOffset = null;
+    updateBehind();
     if (next.offset() >= limitOffset) {
       closeQueue();
     }

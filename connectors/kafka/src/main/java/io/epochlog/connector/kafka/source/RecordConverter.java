@@ -18,7 +18,7 @@ import org.apache.kafka.common.header.Header;
 /**
  * Presents a chunk's records to their decoder, and applies the tombstone policy. Not thread-safe.
  */
-final class RecordConverter {
+public final class RecordConverter {
   private final KafkaOptions options;
   private final RecordDecoder decoder;
   private final Map<Integer, FieldHistory> historiesByPartition = new HashMap<>();
@@ -87,7 +87,8 @@ final class RecordConverter {
     }
   }
 
-  RecordConverter(Schema schema, KafkaOptions options) {
+  /** Creates a converter to rows of {@code schema}. */
+  public RecordConverter(Schema schema, KafkaOptions options) {
     this.options = options;
     decoder = new RecordDecoder(schema, options.format());
   }
@@ -98,7 +99,8 @@ final class RecordConverter {
    * @throws InputException if the record does not fit the schema
    * @throws DecoderUnavailableException if that cannot be decided now
    */
-  void appendRow(int partition, RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
+  public void appendRow(
+      int partition, RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
     SourceRecord record = getRecord(partition, chunk, index);
     if (!decoder.isTombstone(record)) {
       decoder.appendValue(record, output, vnodes);
@@ -124,11 +126,12 @@ final class RecordConverter {
   }
 
   /** Has the records of {@code partition} checked against {@code history}, and added to it. */
-  void setFieldHistory(int partition, FieldHistory history) {
+  public void setFieldHistory(int partition, FieldHistory history) {
     historiesByPartition.put(partition, history);
   }
 
-  private SourceRecord getRecord(int partition, RecordChunk chunk, int index) {
+  /** Returns record {@code index} of {@code chunk}. */
+  public SourceRecord getRecord(int partition, RecordChunk chunk, int index) {
     return new ChunkRecord(
         options.topic(), partition, chunk, index, chunk.getEntry(index), historiesByPartition);
   }

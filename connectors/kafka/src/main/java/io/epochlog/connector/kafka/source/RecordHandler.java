@@ -2,6 +2,7 @@ package io.epochlog.connector.kafka.source;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.FieldHistory;
+import io.epochlog.connector.kafka.format.SourceRecord;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
@@ -51,7 +52,7 @@ final class RecordHandler {
           throw new InputException(correction.replacementFile() + ": " + invalid.getMessage());
         }
         LOG.warn("{}: replaced the record with {}", location, correction.replacementFile());
-      } else if (options.skippedRecords().containsRecord(partition, offset)) {
+      } else if (options.state().skippedRecords().containsRecord(partition, offset)) {
         LOG.warn("{}: skipped the record because job skip named it", location);
       } else if (correction.isSkipped()) {
         LOG.warn("{}: skipped the record because {} exists", location, correction.skipFile());
@@ -64,5 +65,9 @@ final class RecordHandler {
   /** See {@link RecordConverter#setFieldHistory}. */
   void setFieldHistory(int partition, FieldHistory history) {
     converter.setFieldHistory(partition, history);
+  }
+
+  SourceRecord getRecord(int partition, RecordChunk chunk, int index) {
+    return converter.getRecord(partition, chunk, index);
   }
 }

@@ -2,16 +2,13 @@ package io.epochlog.connector.kafka.source;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.FieldHistory;
-import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
-import java.util.BitSet;
 
 /** Hashes the schema's key of records. Not thread-safe. */
 public final class RecordKeys {
@@ -20,12 +17,9 @@ public final class RecordKeys {
   private final RecordHandler handler;
   private final KeyHasher hasher;
   private final RowBatch row;
-  private final boolean hasDeadLetters;
-  private final BitSet largeColumns = new BitSet();
 
   public RecordKeys(KafkaOptions options, Schema schema) {
     handler = new RecordHandler(schema, options);
-    hasDeadLetters = options.deadLetters().isEnabled();
     hasher = new KeyHasher(schema);
     row = new RowBatch(schema);
   }
@@ -43,7 +37,6 @@ public final class RecordKeys {
         FieldHistory history = new FieldHistory();
         handler.setFieldHistory(partition, history);
         handler.appendRow(partition, chunk, index, row, VNODES);
-        largeColumns.or(history.getLargeColumns());
         long[] hashes = new long[row.getRowCount()];
         Arrays.setAll(hashes, rowIndex -> hasher.computeHash(row, rowIndex));
         return hashes;
@@ -51,48 +44,5 @@ public final class RecordKeys {
         e.waitForRetry();
       }
     }
-  }
-
-  /**
-   * Adds the keys of a record to {@code keys}, in which partitions count from {@code firstIndex}.
-   * Returns false if the record is rejected and stops its partition.
-   *
-   * @param ordersAllKeys if false, only a key that has a delete must stay in one partition
-   */
-  boolean addKeys(
-      KeyLocations keys,
-      int firstIndex,
-      boolean ordersAllKeys,
-      int partition,
-      RecordChunk chunk,
-      int index) {
-    try {
-      long[] hashes = hashKeys(partition, chunk, index);
-      for (int rowIndex = 0; rowIndex < hashes.length; rowIndex++) {
-        keys.addRecord(
-            hashes[rowIndex],
-            firstIndex + partition,
-            chunk.getEntry(index).offset(),
-            ordersAllKeys || isDelete(rowIndex));
-      }
-      return true;
-    } catch (InputException e) {
-      return becomesDeadLetter(e);
-    }
-  }
-
-  /** Returns the indexes of the columns in which a hashed change event had a large value. */
-  BitSet getLargeColumns() {
-    return largeColumns;
-  }
-
-  /** Returns whether the job passes a record that has {@code rejection}. */
-  boolean becomesDeadLetter(InputException rejection) {
-    return hasDeadLetters && !RecordFormat.needsOption(rejection);
-  }
-
-  /** Returns whether row {@code rowIndex} of the last record is a delete. */
-  boolean isDelete(int rowIndex) {
-    return row.getOperation(rowIndex) == Operation.DELETE;
   }
 }

@@ -42,27 +42,19 @@ record SkippedRecords(List<OffsetRange> ranges) {
 
   /**
    * Returns the options of {@code state} with {@code added}, and without ranges that the job has
-   * passed and no {@link KeyMoveWatch} reads again.
+   * passed.
    */
   static ConnectorOptions addRanges(SourceState state, List<String> added) throws IOException {
     KafkaOptions options = KafkaOptions.parse(state.options());
     List<Long> ends =
         TopicAdmin.runQuery(
             options, admin -> admin.fetchHighWatermarks(admin.fetchPartitionCount()));
-    List<PartitionPosition> positions = options.getPositions(state.splits(), ends.size());
-    Set<OffsetRange> ranges = new LinkedHashSet<>(options.skippedRecords().ranges());
-    boolean isWatched =
-        state.splits().stream()
-            .anyMatch(
-                split ->
-                    new PartitionHistory(split.offset()).getWatchEndMillis()
-                        < options.stage().watchEndMillis());
+    List<PartitionPosition> positions = options.state().getPositions(state.splits(), ends.size());
+    Set<OffsetRange> ranges = new LinkedHashSet<>(options.state().skippedRecords().ranges());
     ranges.removeIf(
         range ->
             range.partition() >= ends.size()
-                || (range.lastOffset() < positions.get(range.partition()).offset()
-                    && (!isWatched
-                        || range.lastOffset() < options.getOrderedOffset(range.partition()))));
+                || range.lastOffset() < positions.get(range.partition()).offset());
     for (String text : added) {
       OffsetRange range = OffsetRange.parse(text);
       if (range.partition() >= ends.size()) {

@@ -53,7 +53,7 @@ final class SnapshotSample {
   }
 
   private BitSet readColumns() {
-    int partitionCount = options.startOffsets().size();
+    int partitionCount = options.state().startOffsets().size();
     try {
       return TopicAdmin.runQuery(
           options,

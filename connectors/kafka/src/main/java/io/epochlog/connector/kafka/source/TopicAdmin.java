@@ -142,7 +142,7 @@ public final class TopicAdmin implements AutoCloseable {
 
   /** Returns whether {@code topic}, which is in this cluster, has an end and was deleted. */
   boolean isRetired(KafkaOptions topic) {
-    return topic.isBounded() && !hasTopic(topic.topic());
+    return topic.state().isBounded() && !hasTopic(topic.topic());
   }
 
   public boolean hasTopic(String name) {
@@ -196,7 +196,7 @@ public final class TopicAdmin implements AutoCloseable {
   }
 
   /** Raises each of {@code offsets} to its partition's first existing offset. */
-  List<Long> skipDeletedOffsets(List<Long> offsets) {
+  public List<Long> skipDeletedOffsets(List<Long> offsets) {
     return Streams.zip(
             offsets.stream(),
             fetchOffsets(offsets.size(), OffsetSpec.earliest()).stream(),

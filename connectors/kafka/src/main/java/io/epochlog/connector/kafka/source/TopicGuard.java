@@ -3,27 +3,45 @@ package io.epochlog.connector.kafka.source;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import io.epochlog.core.schema.Schema;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Cluster;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Checks what the brokers say about the topic against what the job and its sinks rely on. */
+/**
+ * Checks what the brokers say about the topic against what the job and its sinks rely on.
+ *
+ * @param takesKeyFromRecordKey whether compaction keeps the last record of each schema key
+ */
 public record TopicGuard(
-    KafkaOptions options, Set<InputRequirement> requirements, IsolationLevel isolationLevel) {
-  public TopicGuard(KafkaOptions options, Set<InputRequirement> requirements) {
-    this(options, requirements, IsolationLevel.READ_COMMITTED);
+    KafkaOptions options,
+    Set<InputRequirement> requirements,
+    boolean takesKeyFromRecordKey,
+    boolean hasTopicInKey) {
+  /** Creates the guard of a job. */
+  public TopicGuard(KafkaOptions options, Set<InputRequirement> requirements, Schema schema) {
+    this(
+        options,
+        requirements,
+        options.format().takesKeyFromRecordKey(schema),
+        options.format().hasKeyColumnFrom(schema, "$topic"));
+  }
+
+  /** Creates the guard of a scan, which requires only that the topic is the job's. */
+  public TopicGuard(KafkaOptions options) {
+    this(options, Set.of(), /* takesKeyFromRecordKey= */ false, /* hasTopicInKey= */ false);
   }
 
   /** Throws unless {@code topicId} is the one that the stored offsets refer to. */
   static void checkTopicId(KafkaOptions options, Uuid topicId) throws TopicChangeException {
-    if (!options.topicId().isEmpty() && !options.topicId().equals(topicId.toString())) {
+    if (!options.state().topicId().isEmpty()
+        && !options.state().topicId().equals(topicId.toString())) {
       throw new TopicChangeException(
           "the topic was deleted and created again, or is in another cluster (its id changed from %s to %s); %s"
               .formatted(
-                  options.topicId(),
+                  options.state().topicId(),
                   topicId,
                   options.describeAcceptance(
                       "reload the unread rows of the old topic from their origin; the new one is read from its beginning")));
@@ -36,37 +54,66 @@ public record TopicGuard(
         || (requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY) && options.hasDeletes());
   }
 
-  /** Returns whether a record that was written after a growth could break the order of a key. */
+  /** Returns whether a sink relies on the source to stop before a key moves. */
+  boolean enforcesPlacement() {
+    return requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
+        || (requirements.contains(InputRequirement.KEY_ORDER)
+            && options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE);
+  }
+
+  /** Returns the error for the record at {@code position}, which has failed the placement check. */
+  String describeMisplacement(String position) {
+    return position
+        + ": no known partitioner places both this record and the others by the schema's key, so a key may be in two partitions, and a sink needs key order; "
+        + (requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
+            ? "a sharded or plug-in sink cannot check that itself, so first replace it with a SQL sink of one shard, and then "
+            : "")
+        + "set key_order_check: sink in the source";
+  }
+
+  /** Returns whether a record that follows a partition increase could break the order of a key. */
   public boolean limitsPartitions() {
-    return needsKeyOrder() && !endsBeforeGrowth();
+    return needsKeyOrder() && !endsBeforeIncrease();
   }
 
   /** Returns whether the splits end at an order barrier, after which the job continues. */
   boolean endsAtBarrier() {
     return needsKeyOrder()
         && !requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
-        && !options.barrierOffsets().isEmpty();
+        && !options.state().barrierOffsets().isEmpty();
   }
 
   /** Returns the offset at which the split of {@code partition} is finished. */
   long getEndOffset(int partition) {
     return Math.min(
-        options.getEndOffset(partition),
+        options.state().getEndOffset(partition),
         endsAtBarrier()
-            ? KafkaOptions.getOrZero(options.barrierOffsets(), partition)
+            ? TopicState.getOrZero(options.state().barrierOffsets(), partition)
             : Long.MAX_VALUE);
   }
 
-  private boolean endsBeforeGrowth() {
-    int endCount = options.endOffsets().size();
+  private boolean endsBeforeIncrease() {
+    int endCount = options.state().endOffsets().size();
     if (options.end() == KafkaOptions.End.LATEST) {
       return endCount <= options.getPartitionCount();
     }
-    return options.isBounded()
+    return options.state().isBounded()
         && IntStream.range(0, endCount)
             .allMatch(
                 partition ->
-                    options.getEndOffset(partition) <= options.baseline().getEndOffset(partition));
+                    options.state().getEndOffset(partition)
+                        <= options.state().baseline().getEndOffset(partition));
+  }
+
+  /** The placement check covers one topic, so it does not notice a key that is in two. */
+  void checkTopicCount() throws TopicChangeException {
+    if (options.topicCount() > 1 && options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE) {
+      throw new TopicChangeException("key_order_check: source needs a single topic; remove it");
+    }
+    if (options.topicCount() > 1 && enforcesPlacement() && !hasTopicInKey) {
+      throw new TopicChangeException(
+          "a key may be in two of the job's topics, which a sharded or plug-in sink cannot notice; use a SQL sink of one shard, or a key column with the path $topic");
+    }
   }
 
   void checkPartitionCount(int partitionCount) throws TopicChangeException {
@@ -89,16 +136,8 @@ public record TopicGuard(
       throw new UnknownTopicOrPartitionException();
     }
     checkTopicId(options, cluster.topicId(options.topic()));
+    checkTopicCount();
     checkPartitionCount(partitionCount);
-  }
-
-  /**
-   * Returns whether a gap is harmless only if each record key has one value of the schema's key.
-   * The keys of change events have their own checks.
-   */
-  boolean needsFineRecordKeys() {
-    return requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY)
-        && !options.format().hasChangeEvents();
   }
 
   public boolean needsCleanupConfig() {

@@ -15,14 +15,12 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.IsolationLevel;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,23 +69,9 @@ public final class TopicScan {
   public static void scanRecords(
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {
-    scanRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
-  }
-
-  static void scanRecords(
-      KafkaOptions options,
-      IsolationLevel isolationLevel,
-      List<PartitionPosition> starts,
-      List<Long> ends,
-      RecordVisitor visitor)
-      throws IOException {
     throwFailure(
         new TopicScan(
-                new TopicGuard(options, Set.of(), isolationLevel),
-                new ArrayList<>(starts),
-                ends,
-                visitor,
-                Long.MAX_VALUE)
+                new TopicGuard(options), new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE)
             .readPartitions(0, 1, Long.MAX_VALUE));
   }
 
@@ -101,16 +85,6 @@ public final class TopicScan {
       List<Long> ends,
       Supplier<RecordVisitor> visitors)
       throws IOException {
-    return scanInParallel(options, IsolationLevel.READ_COMMITTED, starts, ends, visitors);
-  }
-
-  static List<PartitionPosition> scanInParallel(
-      KafkaOptions options,
-      IsolationLevel isolationLevel,
-      List<PartitionPosition> starts,
-      List<Long> ends,
-      Supplier<RecordVisitor> visitors)
-      throws IOException {
     List<PartitionPosition> positions = Collections.synchronizedList(new ArrayList<>(starts));
     int threadCount =
         Math.min(
@@ -120,12 +94,7 @@ public final class TopicScan {
       for (int index = 0; index < threadCount; index++) {
         int firstPartition = index;
         TopicScan scan =
-            new TopicScan(
-                new TopicGuard(options, Set.of(), isolationLevel),
-                positions,
-                ends,
-                visitors.get(),
-                Long.MAX_VALUE);
+            new TopicScan(new TopicGuard(options), positions, ends, visitors.get(), Long.MAX_VALUE);
         failures.add(
             CompletableFuture.supplyAsync(
                 () -> scan.readPartitions(firstPartition, threadCount, Long.MAX_VALUE), executor));
@@ -171,7 +140,7 @@ public final class TopicScan {
   private static TopicScan createSample(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
     return new TopicScan(
-        new TopicGuard(options, Set.of()),
+        new TopicGuard(options),
         new ArrayList<>(createPositions(starts)),
         ends,
         visitor,

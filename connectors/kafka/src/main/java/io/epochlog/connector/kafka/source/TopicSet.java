@@ -5,7 +5,6 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -29,32 +28,14 @@ record TopicSet(List<String> names) {
 
   private static final List<String> TOPIC_KEYS =
       Stream.concat(
-              TopicBaseline.RESOLVED_KEYS.stream(),
+              TopicState.RETAINED_KEYS.stream(),
               Stream.of(
-                  KafkaOptions.TOPIC_ID,
-                  KafkaOptions.START_OFFSETS,
-                  KafkaOptions.START_EPOCHS,
-                  KafkaOptions.END_OFFSETS,
-                  KafkaOptions.PARTITIONS,
-                  KafkaOptions.Stage.END_OFFSETS,
-                  KafkaOptions.Stage.PREVIOUS_PARTITION_COUNT,
-                  KafkaOptions.Stage.COLUMN_COUNT,
-                  KafkaOptions.Stage.LARGE_COLUMNS,
-                  KafkaOptions.Stage.WATCH_OFFSETS,
-                  KafkaOptions.Stage.WATCH_END_MILLIS,
-                  TopicBaseline.ACCEPT_LOSS,
-                  SkippedRecords.KEY,
-                  BARRIER))
+                  TopicState.END_OFFSETS, TopicState.STAGE_END_OFFSETS, KafkaOptions.PARTITIONS))
           .toList();
 
   /** Computes the new options of one topic. */
   interface TopicResolver {
     ConnectorOptions resolveTopic(String topic, ConnectorOptions options) throws IOException;
-  }
-
-  /** Returns whether {@code key} is one of which each topic has its own value. */
-  static boolean isTopicKey(String key) {
-    return TOPIC_KEYS.stream().anyMatch(name -> key.equals(name) || key.startsWith(name + "."));
   }
 
   static TopicSet parse(ConnectorOptions options) {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
@@ -9,12 +10,15 @@ import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
+import io.epochlog.connector.kafka.source.keyorder.CheckpointedClaims;
+import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
+import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
+import io.epochlog.connector.kafka.source.keyorder.PlacementMatcher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -32,29 +36,19 @@ final class TopicSource {
   private final PublishedOffsets publishedOffsets;
   private final DeadLetterPublisher deadLetters;
   private final LagMeter lagMeter;
-  private final KeyMoveWatch watch;
-  private final TriggeredWatch triggeredWatch;
+  private final CheckpointedClaims claims;
   private final SnapshotSample snapshotSample;
-  private final AtomicBoolean hasCoarseKey = new AtomicBoolean();
 
   TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
     this.schema = schema;
     options = KafkaOptions.parse(selected);
     options.format().checkJob(schema, requirements);
-    guard = new TopicGuard(options, requirements);
+    guard = new TopicGuard(options, requirements, schema);
     fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
     publishedOffsets = new PublishedOffsets(options);
     deadLetters =
         new DeadLetterPublisher(KafkaOptions.parse(limitFetches(selected, 1 << 20)), schema);
-    ConnectorOptions watchOptions = limitFetches(selected, 512 << 10);
-    watch =
-        new KeyMoveWatch(
-            watchOptions,
-            requirements,
-            schema,
-            /* startQuery= */ null,
-            options.stage().watchEndMillis());
-    triggeredWatch = new TriggeredWatch(watchOptions, guard, schema);
+    claims = new CheckpointedClaims(options);
     snapshotSample =
         new SnapshotSample(KafkaOptions.parse(limitFetches(selected, 64 << 10)), schema);
     lagMeter = new LagMeter(KafkaOptions.parse(limitFetches(selected, 16 << 10)));
@@ -74,17 +68,22 @@ final class TopicSource {
 
   List<String> discoverPartitions() throws IOException {
     return listSplitIds(
-        options.isBounded()
-            ? options.endOffsets().size()
+        options.state().isBounded()
+            ? options.state().endOffsets().size()
             : TopicAdmin.runQuery(options, TopicAdmin::fetchPartitionCount));
   }
 
-  boolean gainsKeyOrder(Set<InputRequirement> previous) {
-    return guard.needsKeyOrder() && !new TopicGuard(options, previous).needsKeyOrder();
+  /** Returns whether the placement check would fail for records that were saved without it. */
+  boolean needsNewClaims(List<Split> splits) {
+    return guard.enforcesPlacement() && PlacementClaim.intersectRules(options, splits).isEmpty();
+  }
+
+  void setCheckpointReader(CheckpointReader checkpoints) {
+    claims.setCheckpointReader(checkpoints);
   }
 
   boolean canAddPartitions() {
-    return !options.isBounded() && !guard.endsAtBarrier();
+    return !options.state().isBounded() && !guard.endsAtBarrier();
   }
 
   void setMemoryAccount(MemoryAccount account) {
@@ -93,10 +92,7 @@ final class TopicSource {
 
   List<PartitionReader> createReaders(List<Split> splits, UnaryOperator<String> jobSplitIds) {
     RecordHandler handler = new RecordHandler(schema, options);
-    RecordKeySample keySample =
-        guard.needsFineRecordKeys() && !schema.key().isEmpty() && !splits.isEmpty()
-            ? new RecordKeySample(schema, hasCoarseKey)
-            : null;
+    PlacementMatcher matcher = new PlacementMatcher(schema, options);
     return splits.stream()
         .map(
             split ->
@@ -107,10 +103,14 @@ final class TopicSource {
                     fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
                     handler,
                     new PendingDeadLetters(options, split, publishedOffsets),
-                    watch,
-                    triggeredWatch,
                     snapshotSample,
-                    keySample))
+                    options.canMoveKeys(schema)
+                        ? new PlacementCheck(
+                            PlacementClaim.getClaim(options, split),
+                            matcher,
+                            claims,
+                            guard.enforcesPlacement())
+                        : null))
         .toList();
   }
 
@@ -120,14 +120,15 @@ final class TopicSource {
   List<SplitProgress> handleCheckpoint(
       List<Split> splits, UnaryOperator<String> jobSplitIds, Consumer<String> warnings) {
     List<Long> offsets =
-        options.getPositions(splits, splits.size()).stream()
+        options.state().getPositions(splits, splits.size()).stream()
             .map(PartitionPosition::offset)
             .toList();
     // A topic that is read to its end may be deleted.
     boolean isFinished =
         IntStream.range(0, offsets.size())
-            .allMatch(partition -> offsets.get(partition) >= options.getEndOffset(partition));
-    reportCoarseKeyGaps(splits, warnings);
+            .allMatch(
+                partition -> offsets.get(partition) >= options.state().getEndOffset(partition));
+
     List<SplitProgress.Lag> lags = new ArrayList<>();
     try {
       lags.addAll(lagMeter.measureLags(offsets));
@@ -161,23 +162,6 @@ final class TopicSource {
                     offsets.get(partition),
                     lags.isEmpty() ? null : lags.get(partition)))
         .toList();
-  }
-
-  /** Reports the gaps that a reader has passed because only another worker saw a coarse key. */
-  private void reportCoarseKeyGaps(List<Split> splits, Consumer<String> warnings) {
-    if (!guard.needsFineRecordKeys()
-        || splits.stream()
-            .noneMatch(split -> new PartitionHistory(split.offset()).hasCoarseKey())) {
-      return;
-    }
-    for (Split split : splits) {
-      PartitionHistory history = new PartitionHistory(split.offset());
-      long gapOffset = history.getGapOffset(options.baseline().getLossCount());
-      if (gapOffset != PartitionHistory.NO_GAP && !history.hasCoarseKey()) {
-        warnings.accept(
-            RecordKeySample.describeGap(options, Integer.parseInt(split.id()), gapOffset));
-      }
-    }
   }
 
   /**

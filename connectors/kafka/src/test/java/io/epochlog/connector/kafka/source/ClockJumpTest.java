@@ -7,7 +7,6 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
-import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
@@ -45,15 +44,42 @@ class ClockJumpTest {
    * which may not read the time of the controller.
    */
   @Test
-  void expectedFailureWorkerStartedWithAWrongClock() {
-    String error = checkGap(START_MILLIS + HOUR_MILLIS, START_MILLIS + 2 * HOUR_MILLIS + 1000);
+  void gapStopsIfAWorkerStartedWithAWrongClock() {
+    MonotonicClock clock = new MonotonicClock(() -> START_MILLIS + HOUR_MILLIS);
+    PartitionPosition saved =
+        PartitionPosition.decode(
+            new PartitionPosition(0, 0).withHorizon(clock.startHorizon(2 * HOUR_MILLIS)).encode());
+    long nowMillis = START_MILLIS + 2 * HOUR_MILLIS + 1000;
 
-    ExpectedFailure.assertFailsWith(
-        "passes the gap", () -> assertThat(error).as("passes the gap").isNotEmpty());
+    assertThat(checkGap(saved, nowMillis, /* hasClusterTime= */ true)).contains("may have expired");
+    assertThat(checkGap(saved, nowMillis, /* hasClusterTime= */ false))
+        .contains("allow Describe on the Kafka cluster");
+  }
+
+  @Test
+  void readerWithoutTheClusterTimePassesAGapOnlyOnItsOwnClock() {
+    MonotonicClock clock = new MonotonicClock(() -> START_MILLIS);
+    PartitionPosition own =
+        new PartitionPosition(0, 0).withHorizon(clock.startHorizon(2 * HOUR_MILLIS));
+    PartitionPosition saved = own.withHorizon(new TombstoneHorizon(START_MILLIS, 2 * HOUR_MILLIS));
+
+    assertThat(checkGap(own, START_MILLIS + HOUR_MILLIS, /* hasClusterTime= */ false)).isEmpty();
+    assertThat(checkGap(own, START_MILLIS + 2 * HOUR_MILLIS, /* hasClusterTime= */ false))
+        .contains("may have expired");
+    assertThat(checkGap(saved, START_MILLIS + HOUR_MILLIS, /* hasClusterTime= */ false))
+        .contains("may have expired");
+  }
+
+  private static String checkGap(long savedMillis, long nowMillis) {
+    return checkGap(
+        new PartitionPosition(0, 0).withHorizon(new TombstoneHorizon(savedMillis, 2 * HOUR_MILLIS)),
+        nowMillis,
+        /* hasClusterTime= */ true);
   }
 
   /** Returns the error at a gap under a retention of two hours, or an empty string. */
-  private static String checkGap(long savedMillis, long nowMillis) {
+  private static String checkGap(
+      PartitionPosition position, long nowMillis, boolean hasClusterTime) {
     KafkaOptions options =
         KafkaOptions.parse(
             new SourceSetup(Path.of("."), "kafka.invalid:9092", "events")
@@ -61,9 +87,12 @@ class ClockJumpTest {
                 .getOptions());
     GapPolicy policy =
         new GapPolicy(
-            options, Set.of(InputRequirement.LATEST_RECORD_PER_KEY), 2 * HOUR_MILLIS, nowMillis);
-    PartitionPosition position =
-        new PartitionPosition(0, 0).withHorizon(new TombstoneHorizon(savedMillis, 2 * HOUR_MILLIS));
+            options,
+            Set.of(InputRequirement.LATEST_RECORD_PER_KEY),
+            /* takesKeyFromRecordKey= */ true,
+            2 * HOUR_MILLIS,
+            nowMillis,
+            hasClusterTime);
     Throwable failure = catchThrowable(() -> policy.checkGap(0, position, 1));
     return failure == null ? "" : failure.toString();
   }

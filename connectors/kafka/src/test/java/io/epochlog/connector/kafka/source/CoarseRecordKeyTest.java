@@ -3,9 +3,7 @@ package io.epochlog.connector.kafka.source;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -42,11 +40,9 @@ class CoarseRecordKeyTest {
             1,
             () -> !driver.getRows().isEmpty() || !driver.getReader().getErrors().isEmpty());
 
-        ExpectedFailure.assertFailsWith(
-            "not to be empty", () -> assertThat(driver.getReader().getErrors()).isNotEmpty());
-        // runMonitor throws each warning.
-        assertThatThrownBy(job::runMonitor)
-            .hasMessageContainingAll("partition 0, offset 0: compaction", "accept_loss: 1");
+        assertThat(driver.getLongs(0)).isEmpty();
+        assertThat(driver.pollUntilError().message())
+            .contains("partition 0, offset 0: compaction", "accept_loss: 1");
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -180,7 +181,10 @@ class KafkaSourceTest extends SourceContract {
     SourceDriver resumed = drivers.getLast().pollRows(1);
     topic.sendValues(1, formatRows(3, 4));
 
-    assertThat(PartitionPosition.decode(resumed.pollRows(2).getReader().getOffsets().get("0")))
+    assertThat(
+            PartitionPosition.decode(
+                PartitionHistory.removePrefix(
+                    resumed.pollRows(2).getReader().getOffsets().get("0"))))
         .isEqualTo(new PartitionPosition(2, 0));
   }
 
@@ -486,7 +490,9 @@ class KafkaSourceTest extends SourceContract {
 
   private static long getOffset(SourceDriver driver) {
     ByteString offset = driver.getReader().getOffsets().get("0");
-    return offset.isEmpty() ? 0 : PartitionPosition.decode(offset).offset();
+    return offset.isEmpty()
+        ? 0
+        : PartitionPosition.decode(PartitionHistory.removePrefix(offset)).offset();
   }
 
   private static long countFetchThreads() {

@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.row.RowBatch;
@@ -78,6 +77,7 @@ class MissingRecordsTest {
 
   @Test
   void initialGapsAboveTheSavedOffsetProveNoRequirementOfALateSink() throws Exception {
+    setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);
     sendRecord("1", formatRow(1, 1));
     sendRecord("2", formatRow(2, 1));
@@ -209,28 +209,6 @@ class MissingRecordsTest {
   }
 
   @Test
-  void gapStopsUpsertOnceARecordKeyHasHadTwoSchemaKeys() throws Exception {
-    topic.enableCompaction(LONG_RETENTION);
-    try (SourceJob early = submitJob(LATEST_RECORD_PER_KEY);
-        SourceJob late = submitJob(LATEST_RECORD_PER_KEY)) {
-      sendRecord("account", formatRow(1, 1));
-      sendRecord("account", formatRow(2, 1));
-      early.resumeJob().pollRows(2);
-      early.close();
-      overwriteKey("account", 2, formatRow(3, 1), formatRow(4, 1));
-      assertThat(pollOutcome(early)).contains("offset 2: compaction has removed", "accept_loss: 1");
-
-      late.resumeJob().pollRows(2);
-      sendRecord("account", formatRow(5, 1));
-      sendRecord("account", formatRow(6, 1));
-      assertThat(late.resumeJob().pollUntilError().message()).contains("offset 0: compaction");
-      late.updateJob(setup.setOption("accept_loss", "1"));
-      sendRecord("account", formatRow(7, 1));
-      assertThat(late.resumeJob().pollRows(1).getReader().getErrors()).isEmpty();
-    }
-  }
-
-  @Test
   void gapStopsUpsertIfARestartSeparatesTwoSchemaKeysOfARecordKey() throws Exception {
     topic.enableCompaction(LONG_RETENTION);
     try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
@@ -244,32 +222,15 @@ class MissingRecordsTest {
   }
 
   @Test
-  void gapStopsUpsertIfAnotherReaderHasSeenACoarseRecordKey() throws Exception {
-    topic.recreateTopic(2);
+  void upsertPassesAGapOnceItsKeyComesFromTheRecordKey() throws Exception {
     topic.enableCompaction(LONG_RETENTION);
     try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
-      overwriteKey("account", 0, formatRow(1, 1), formatRow(2, 1));
-      PartitionHistory history = new PartitionHistory(ByteString.EMPTY);
-      history.markCoarseKey();
-      ByteString offset = history.addPrefix(new PartitionPosition(0, -1).encode());
-      Source source = job.createSource();
-      new SourceDriver(source, SourceJob.SCHEMA, List.of("1"), Map.of("1", offset)).close();
+      overwriteKey("1", 0, formatRow(1, 1), formatRow(1, 2));
+      sendRecord("1", formatRow(1, 3));
 
-      try (SourceDriver driver =
-          new SourceDriver(source, SourceJob.SCHEMA, List.of("0"), Map.of())) {
-        assertThat(driver.pollUntilError().message()).contains("offset 0: compaction");
-      }
-    }
-  }
-
-  @Test
-  void upsertPassesAGapIfEachRecordKeyHasOneSchemaKey() throws Exception {
-    topic.enableCompaction(LONG_RETENTION);
-    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
-      overwriteKey("card-a", 0, formatRow(1, 1), formatRow(1, 2));
-      sendRecord("card-a", formatRow(1, 3));
-
-      assertThat(job.resumeJob().pollRows(3).getReader().getErrors()).isEmpty();
+      assertThat(pollOutcome(job)).contains("fields: {COLUMN: $key}", "ignore_fields");
+      job.updateJob(setup.takeKeyFromRecordKey());
+      assertThat(job.resumeJob().pollRows(3).getLongs(0)).containsExactly(1L, 100L, 1L);
       assertThat(
               job.createSource()
                   .findUnprovenRequirements(
@@ -284,15 +245,13 @@ class MissingRecordsTest {
     topic.enableCompaction(LONG_RETENTION);
     try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
       overwriteKey("account", 0, formatRow(1, 1), formatRow(2, 1));
-      String outcome = pollOutcome(job);
-
-      ExpectedFailure.assertFailsWith(
-          "first id 2", () -> assertThat(outcome).contains("compaction has removed"));
+      assertThat(pollOutcome(job)).contains("compaction has removed", "accept_loss: 1");
     }
   }
 
   @Test
   void gapStopsUpsertIfItReadWhileTheRetentionWasLowered() throws Exception {
+    setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);
     setup.setOption("tombstones", "delete").setOption("properties.max.partition.fetch.bytes", "1");
     try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
@@ -362,27 +321,8 @@ class MissingRecordsTest {
   }
 
   @Test
-  void gapStopsUpsertAfterTheRetentionWasLoweredAndRestored() throws Exception {
-    topic.enableCompaction(LONG_RETENTION);
-    setup.setOption("tombstones", "delete");
-    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
-      topic.enableCompaction(Duration.ofMillis(1));
-      sendRecord("1", formatRow(1, 1));
-      sendRecord("1", null);
-      topic.startSegment("2", formatRow(2, 1));
-      topic.waitForRemoval(0);
-      topic.startSegment("3", formatRow(3, 1));
-      topic.waitForRemoval(1);
-      topic.enableCompaction(LONG_RETENTION);
-
-      String outcome = pollOutcome(job);
-      ExpectedFailure.assertFailsWith(
-          "first id 2", () -> assertThat(outcome).contains("may have expired"));
-    }
-  }
-
-  @Test
   void upsertWithoutABaselinePassesAGapWithinTheRetention() throws Exception {
+    setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);
     ConnectorOptions stored =
         setup
@@ -420,7 +360,7 @@ class MissingRecordsTest {
       KafkaOptions accepted =
           KafkaOptions.parse(job.updateJob(setup.setOption("accept_loss", "1")).options());
 
-      assertThat(accepted.skippedRecords().ranges()).isEmpty();
+      assertThat(accepted.state().skippedRecords().ranges()).isEmpty();
       assertThat(accepted.correctionsDirectory()).isNotEqualTo(previous.correctionsDirectory());
       assertThat(KafkaOptions.parse(job.updateJob(setup).options()).correctionsDirectory())
           .isEqualTo(accepted.correctionsDirectory());
@@ -572,7 +512,7 @@ class MissingRecordsTest {
     for (String value : values) {
       sendRecord(key, value);
     }
-    topic.startSegment("segment-" + removedOffset, formatRow(100, 0));
+    topic.startSegment(Long.toString(100 + removedOffset), formatRow(100, 0));
     topic.waitForRemoval(removedOffset);
   }
 }

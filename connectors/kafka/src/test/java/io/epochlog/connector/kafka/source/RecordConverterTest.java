@@ -84,8 +84,7 @@ class RecordConverterTest {
             entries,
             text.toString().getBytes(UTF_8),
             new PartitionPosition(entries.size(), 0),
-            0,
-            PartitionHistory.NO_GAP);
+            0);
     RowBatch rows = new RowBatch(SCHEMA);
     for (int index = 0; index < nameLengths.size(); index++) {
       converter.appendRow(0, chunk, index, rows, new VnodeRange(0, 1));

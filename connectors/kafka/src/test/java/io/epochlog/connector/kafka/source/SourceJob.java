@@ -15,12 +15,12 @@ import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted source with its saved offsets, which can be paused and updated like a job's. */
@@ -35,6 +35,7 @@ final class SourceJob implements AutoCloseable {
   private final Map<String, ByteString> offsets = new LinkedHashMap<>();
   private ConnectorOptions stored;
   private @Nullable SourceDriver driver;
+  private volatile List<Split> checkpoint = List.of();
 
   SourceJob(ConnectorOptions resolved, InputRequirement... requirements) throws IOException {
     this.requirements = Set.of(requirements);
@@ -48,30 +49,50 @@ final class SourceJob implements AutoCloseable {
     return "{\"id\": %d, \"v\": %d}".formatted(id, version);
   }
 
-  Source createSource() {
-    return factory.createSource(stored, SCHEMA, 16, requirements);
+  KafkaSource createSource() {
+    KafkaSource source = new KafkaSource(stored, SCHEMA, requirements);
+    source.setCheckpointReader(() -> CompletableFuture.completedFuture(checkpoint));
+    return source;
   }
 
   /** Starts a new source at the saved offsets. */
   SourceDriver resumeJob() {
     close();
-    driver = new SourceDriver(createSource(), SCHEMA, List.copyOf(offsets.keySet()), offsets);
-    return driver;
+    return startDriver(List.copyOf(offsets.keySet()));
   }
 
   /** Starts a new source that reads one partition, as on another worker. */
   SourceDriver resumeSplit(int partition) {
     close();
-    driver =
-        new SourceDriver(createSource(), SCHEMA, List.of(Integer.toString(partition)), offsets);
-    return driver;
+    return startDriver(List.of(Integer.toString(partition)));
+  }
+
+  /** The source sees the offsets after each poll as a checkpoint. */
+  private SourceDriver startDriver(List<String> splitIds) {
+    SourceDriver started = new SourceDriver(createSource(), SCHEMA, splitIds, offsets);
+    started.setPollListener(
+        () -> {
+          Map<String, ByteString> merged = new LinkedHashMap<>(offsets);
+          merged.putAll(started.getReader().getOffsets());
+          checkpoint = createSplits(merged);
+        });
+    driver = started;
+    return started;
+  }
+
+  private static List<Split> createSplits(Map<String, ByteString> offsetsById) {
+    return offsetsById.entrySet().stream()
+        .map(entry -> new Split(entry.getKey(), SourceDriver.VNODES, entry.getValue()))
+        .toList();
+  }
+
+  void setOffset(int partition, ByteString offset) {
+    offsets.put(Integer.toString(partition), offset);
   }
 
   SourceState getState(boolean active, boolean drained) {
     close();
-    List<Split> splits = new ArrayList<>();
-    offsets.forEach((id, offset) -> splits.add(new Split(id, SourceDriver.VNODES, offset)));
-    return new SourceState(stored, splits, active, SCHEMA, drained);
+    return new SourceState(stored, createSplits(offsets), active, SCHEMA, drained);
   }
 
   SourceUpdate updateJob(SourceSetup setup) throws IOException {
@@ -99,20 +120,6 @@ final class SourceJob implements AutoCloseable {
   /** Adds a sink that has {@code requirement} and gets saved rows, so that no option changes. */
   void addSinkAtBacklog(InputRequirement requirement) {
     requirements = Sets.union(requirements, Set.of(requirement));
-  }
-
-  /** Lets the watch of the last update expire, and saves its end in each offset. */
-  void finishWatch() {
-    close();
-    long endMillis = System.currentTimeMillis() - 1;
-    stored = stored.withOption(KafkaOptions.Stage.WATCH_END_MILLIS, Long.toString(endMillis));
-    SourceDriver watched = resumeJob();
-    watched.pollUntil(
-        "the end of the watch",
-        1,
-        () ->
-            watched.getReader().getOffsets().values().stream()
-                .allMatch(offset -> new PartitionHistory(offset).getWatchEndMillis() == endMillis));
   }
 
   void skipRecords(String... records) throws IOException {

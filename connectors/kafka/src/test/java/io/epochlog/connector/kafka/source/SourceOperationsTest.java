@@ -80,7 +80,7 @@ class SourceOperationsTest {
   }
 
   @Test
-  void ordersTheGrowthOfOneTopicAndRefusesAKeyInTwoTopics() throws Exception {
+  void continuesAfterAPartitionIncreaseOfOneTopic() throws Exception {
     setup.setOption("topic", topic.getName(), other.getName());
     try (SourceJob job = submitJob(InputRequirement.KEY_ORDER)) {
       other.sendValues(0, formatRows(1));
@@ -93,16 +93,8 @@ class SourceOperationsTest {
           .isTrue();
       other.sendValues(1, formatRows(2));
       topic.sendValues(1, formatRows(3));
-      assertThat(job.resumeJob().pollToEnd().getLongs(0)).containsExactly(1L);
-      assertThat(job.resumeJob().pollRows(2).getLongs(0)).containsExactlyInAnyOrder(2L, 3L);
+      assertThat(job.resumeJob().pollRows(3).getLongs(0)).containsExactlyInAnyOrder(1L, 2L, 3L);
     }
-    topic.sendValues(0, formatRows(2));
-    setup.setOption("partitions." + other.getName());
-    assertThatThrownBy(() -> submitJob(InputRequirement.KEY_ORDER))
-        .hasMessageContainingAll(
-            other.getName() + ", partition 1, offset 0",
-            topic.getName() + ", partition 0",
-            "each key in one topic");
   }
 
   @Test

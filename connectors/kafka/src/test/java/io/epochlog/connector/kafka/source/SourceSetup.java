@@ -40,6 +40,16 @@ public final class SourceSetup {
     return getFactory().resolveOptions(options);
   }
 
+  /** Resolves the options as {@code job submit} does, which also chooses the check of key order. */
+  ConnectorOptions resolveOptions(Schema schema) throws IOException {
+    return getFactory().resolveOptions(options, schema);
+  }
+
+  /** Takes the column {@code id} from the record key, although the value has it too. */
+  SourceSetup takeKeyFromRecordKey() {
+    return setOption("fields.id", "$key").setOption("ignore_fields", "id");
+  }
+
   Source createSource(Schema schema) throws IOException {
     ConnectorOptions stored = new ConnectorOptions(resolveOptions().toSpec());
     Source source = getFactory().createSource(stored, schema, 16);

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -98,6 +97,7 @@ class TopicChangesTest {
 
   @Test
   void cleanedRecordsStopEveryModeThatNeedsThemUntilTheLossIsAccepted() throws Exception {
+    setup.takeKeyFromRecordKey();
     SourceJob increment = submitJob(COMPLETE_HISTORY, EVERY_RECORD);
     SourceJob append = submitJob(EVERY_RECORD);
     SourceJob upsert = submitJob(LATEST_RECORD_PER_KEY);
@@ -130,6 +130,7 @@ class TopicChangesTest {
 
   @Test
   void expiredTombstoneStopsUpsertEvenAfterTheRetentionIsRaised() throws Exception {
+    setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);
     sendRows(0, 1, 1);
     topic.sendRecords(List.of(topic.createRecord(0, "1", null)));
@@ -156,6 +157,7 @@ class TopicChangesTest {
 
   @Test
   void idleUpsertJobSavesThatItHasCaughtUp() throws Exception {
+    setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);
     SourceJob job =
         new SourceJob(
@@ -172,6 +174,7 @@ class TopicChangesTest {
 
   @Test
   void principalThatMayNotDescribeConfigsStopsOnlyAtCleanedRecords() throws Exception {
+    setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);
     topic.denyDescribeConfigs();
     SourceJob increment = submitJob(COMPLETE_HISTORY);
@@ -240,7 +243,7 @@ class TopicChangesTest {
   }
 
   @Test
-  void runningReaderPassesNoRecordThatFollowsAGrowth() throws Exception {
+  void runningReaderPassesNoRecordThatFollowsAPartitionIncrease() throws Exception {
     topic.addPartitions(2);
     SourceJob job = submitJob(KEY_ORDER);
     sendRows(0, 1, 1);
@@ -265,21 +268,14 @@ class TopicChangesTest {
     setup.setOption("tombstones", "delete").setOption("partitioned_by_key", "true");
     SourceJob job = submitJob(KEY_ORDER);
     topic.addPartitions(2);
-    topic.sendRecords(List.of(createTimedRow(0, 1, 2), createTimedRow(1, 1, 1)));
 
     assertThatThrownBy(job.createSource()::checkInput)
         .hasMessageContaining("partitions: 2")
         .hasMessageNotContaining("version_column");
-    assertThatThrownBy(() -> submitJob(KEY_ORDER))
-        .hasMessageContaining("partitions: 2")
-        .hasMessageNotContaining("version_column");
-    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
-        .hasMessageContaining("trust_timestamps")
-        .hasMessageNotContaining("version_column");
   }
 
   @Test
-  void growthDoesNotStopAJobThatEndsBeforeIt() throws Exception {
+  void partitionIncreaseDoesNotStopAJobThatEndsBeforeIt() throws Exception {
     sendRows(0, 1, 1, 2);
     setup.setOption("end_offsets", "2");
     submitJob(KEY_ORDER);
@@ -294,7 +290,7 @@ class TopicChangesTest {
   }
 
   @Test
-  void jobThatWasStoredWithoutABaselineStopsAtAGrowth() throws Exception {
+  void jobThatWasStoredWithoutABaselineStopsAtAPartitionIncrease() throws Exception {
     ConnectorOptions stored =
         setup
             .getOptions()
@@ -307,83 +303,6 @@ class TopicChangesTest {
     assertStopsWithoutRows(jobs.getLast(), "from 1 to 2 partitions");
     jobs.getLast().updateJob(setup.setOption("partitions", "2"));
     assertThat(jobs.getLast().resumeJob().pollRows(1).getLongs(1)).containsExactly(1L);
-  }
-
-  /** The producer of key 2 adopts the new count later than that of key 1. */
-  @Test
-  void stagesHoldEachKeyInOnePartition() throws Exception {
-    topic.addPartitions(2);
-    SourceJob job = submitJob(KEY_ORDER);
-    topic.addPartitions(3);
-    topic.sendRecords(
-        List.of(
-            createTimedRow(0, 1, 1),
-            createTimedRow(1, 1, 2),
-            createTimedRow(1, 2, 3),
-            createTimedRow(2, 2, 4),
-            createTimedRow(1, 1, 5)));
-    setup.setOption("partitions", "3");
-
-    for (List<Long> stage : List.of(List.of(1L), List.of(2L, 3L, 5L))) {
-      assertThat(job.updateJob(setup).pendingWork()).isNotEmpty();
-      assertThat(job.resumeJob().pollRows(stage.size()).getLongs(1)).isEqualTo(stage);
-      assertStopsWithoutRows(job, "the sinks must catch up");
-    }
-
-    assertThat(job.updateJob(setup).pendingWork()).isEmpty();
-    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(4L);
-  }
-
-  @Test
-  void refusesToOrderAKeyByEqualTimestampsUnlessTheyAreTrusted() throws Exception {
-    SourceJob job = submitJob(KEY_ORDER);
-    topic.addPartitions(2);
-    topic.sendRecords(List.of(createTimedRow(0, 1, 1), createTimedRow(1, 1, 1)));
-    setup.setOption("partitions", "2");
-
-    assertThatThrownBy(() -> job.updateJob(setup)).hasMessageContaining("do not show their order");
-    assertThat(
-            job.updateJob(setup.setOption("trust_timestamps", "true"))
-                .options()
-                .getList("stage.end_offsets"))
-        .containsExactly("1", "0");
-  }
-
-  @Test
-  void refusesTimestampsThatContradictTheGrowth() throws Exception {
-    SourceJob job = submitJob(KEY_ORDER);
-    topic.addPartitions(2);
-    topic.sendRecords(List.of(createTimedRow(0, 1, 2), createTimedRow(1, 1, 1)));
-
-    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "2")))
-        .hasMessageContaining("put the new partition before the old one");
-  }
-
-  @Test
-  void findsAGrowthThatPrecedesTheSubmission() throws Exception {
-    topic.addPartitions(2);
-    topic.sendRecords(List.of(createTimedRow(0, 1, 1), createTimedRow(1, 1, 2)));
-
-    assertThatThrownBy(() -> submitJob(KEY_ORDER))
-        .hasMessageContainingAll("partition 1, offset 0", "partitions: 2");
-    setup.setOption("partitions", "2");
-    SourceJob job = submitJob(KEY_ORDER);
-    assertStopsWithoutRows(job, "job update");
-    assertThat(job.updateJob(setup).options().getList("stage.end_offsets"))
-        .containsExactly("1", "0");
-  }
-
-  @Test
-  void findsAMovedKeyAtAnyDepthAndAcceptsACustomPartitioner() throws Exception {
-    topic.addPartitions(2);
-    sendLargeRows(0, 1000);
-    sendLargeRows(1, 2000);
-    sendRows(0, 1, 1);
-    submitJob(KEY_ORDER);
-
-    sendRows(1, 1, 2);
-    assertThatThrownBy(() -> submitJob(KEY_ORDER))
-        .hasMessageContainingAll("partition 1, offset 400", "partition 0, offset 400");
   }
 
   @Test
@@ -402,49 +321,6 @@ class TopicChangesTest {
         () -> !driver.getReader().getErrors().isEmpty() || driver.getRows().getRowCount() > 400);
     assertThat(driver.getReader().getErrors().toString())
         .contains("offset 400", "compaction has removed");
-  }
-
-  @Test
-  void refusesAShardedSinkOnlyIfRecordsFollowAFormerPartitionCount() throws Exception {
-    topic.addPartitions(2);
-    sendPartitionedRows(startMillis);
-    submitJob(KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY);
-
-    topic.addPartitions(3);
-    assertThatThrownBy(() -> submitJob(KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY))
-        .hasMessageContaining("for 2 partitions, and the topic has 3");
-    SourceJob unsharded = submitJob(KEY_ORDER);
-    sendPartitionedRows(startMillis + 1);
-    assertThat(unsharded.resumeJob().pollToEnd().getLongs(1))
-        .hasSize(300)
-        .containsOnly(startMillis);
-    assertThat(unsharded.resumeJob().pollRows(300).getLongs(1)).containsOnly(startMillis + 1);
-  }
-
-  @Test
-  void laterEndPutsABarrierAfterTheRecordsOfTheSubmission() throws Exception {
-    sendRows(0, 1, 1);
-    topic.addPartitions(2);
-    setup.setOption("end", "latest");
-    SourceJob job = submitJob(KEY_ORDER);
-    sendRows(1, 1, 2);
-
-    job.updateJob(setup.setOption("end"));
-
-    assertThat(job.resumeJob().pollToEnd().getLongs(1)).containsExactly(1L);
-    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
-  }
-
-  @Test
-  void historyCheckReadsAllRecordsUnderAStandardPartitioner() throws Exception {
-    topic.addPartitions(2);
-    sendPartitionedRows(startMillis - 3_600_000);
-    sendPartitionedRows(startMillis);
-    sendRows(0, 1000, 1);
-    sendRows(1, 1000, 2);
-
-    assertThatThrownBy(() -> submitJob(KEY_ORDER))
-        .hasMessageContaining("also in another partition");
   }
 
   @Test
@@ -522,21 +398,6 @@ class TopicChangesTest {
             .toList());
   }
 
-  /** Writes 300 keys with the default partitioner. Their version is their timestamp. */
-  private void sendPartitionedRows(long timestampMillis) throws Exception {
-    topic.sendRecords(
-        LongStream.range(0, 300)
-            .mapToObj(
-                id ->
-                    new ProducerRecord<>(
-                        topic.getName(),
-                        null,
-                        timestampMillis,
-                        Long.toString(id),
-                        formatRow(id, timestampMillis)))
-            .toList());
-  }
-
   /** Writes 400 records of 100 KB. */
   private void sendLargeRows(int partition, long firstId) throws Exception {
     String padding = " ".repeat(100_000);
@@ -552,11 +413,5 @@ class TopicChangesTest {
     sendRows(0, 100 + offset, 1, 2, 3);
     topic.startSegment(Long.toString(200 + offset), formatRow(200 + offset, 0));
     topic.waitForRemoval(offset);
-  }
-
-  /** Returns a record whose timestamp rises with {@code version}. */
-  private ProducerRecord<String, String> createTimedRow(int partition, long id, long version) {
-    return new ProducerRecord<>(
-        topic.getName(), partition, startMillis + version, null, formatRow(id, version));
   }
 }

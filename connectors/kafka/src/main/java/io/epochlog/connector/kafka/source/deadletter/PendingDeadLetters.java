@@ -65,7 +65,7 @@ public final class PendingDeadLetters {
     if (encoded.isEmpty()
         || encoded.byteAt(0) != FORMAT_VERSION
         || PartitionPosition.decode(getPositionBytes(encoded)).lossCount()
-            < options.baseline().recreationLossCount()) {
+            < options.state().baseline().recreationLossCount()) {
       return decoded;
     }
     ByteBuffer ranges = encoded.substring(HEADER_BYTES + encoded.byteAt(1)).asReadOnlyByteBuffer();
@@ -109,7 +109,7 @@ public final class PendingDeadLetters {
    * Returns whether a truncated log has reused {@code offset}, so that it would count as published.
    */
   public boolean isReused(long offset) {
-    return options.baseline().getLossCount() > 0
+    return options.state().baseline().getLossCount() > 0
         && (offset < published.pollEndOffset(partition)
             || (!offsets.isEmpty() && offset < offsets.span().upperEndpoint()));
   }
@@ -117,7 +117,7 @@ public final class PendingDeadLetters {
   /** Returns false if the reader must wait. */
   public boolean tryAddOffset(long offset) {
     if (isFull()
-        || (options.baseline().getLossCount() > 0 && published.pollEndOffset(partition) < 0)
+        || (options.state().baseline().getLossCount() > 0 && published.pollEndOffset(partition) < 0)
         || isReused(offset)) {
       return false;
     }

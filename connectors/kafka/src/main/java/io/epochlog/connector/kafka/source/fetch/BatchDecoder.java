@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.PartitionHistory;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.connector.text.JsonObjectParser;
@@ -46,7 +45,7 @@ public final class BatchDecoder implements AutoCloseable {
   private long nextOffset;
   private int batchEpoch;
   private long batchEnd;
-  private long newGapOffset = PartitionHistory.NO_GAP;
+
   private double storedBytesPerOffset;
   private @Nullable RecordStream records;
   private boolean hasHeader;
@@ -102,13 +101,7 @@ public final class BatchDecoder implements AutoCloseable {
     finished |= stopCause != null;
     RecordChunk chunk =
         new RecordChunk(
-            start,
-            entries,
-            Arrays.copyOf(data, dataBytes),
-            getPosition(),
-            storedBytesPerOffset,
-            newGapOffset);
-    newGapOffset = PartitionHistory.NO_GAP;
+            start, entries, Arrays.copyOf(data, dataBytes), getPosition(), storedBytesPerOffset);
     entries = new ArrayList<>();
     dataBytes = 0;
     if (data.length > chunkBytes) {
@@ -164,9 +157,7 @@ public final class BatchDecoder implements AutoCloseable {
 
   private void passGap(long gapEnd) throws GapPolicy.GapException {
     if (gapEnd > nextOffset) {
-      if (gaps.checkGap(partition, getPosition(), gapEnd)) {
-        newGapOffset = Math.min(newGapOffset, nextOffset);
-      }
+      gaps.checkGap(partition, getPosition(), gapEnd);
       position =
           position.withOffset(gapEnd, batchEpoch, position.missingCount() + gapEnd - nextOffset);
       nextOffset = gapEnd;

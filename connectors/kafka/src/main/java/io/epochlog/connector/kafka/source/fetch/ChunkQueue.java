@@ -19,6 +19,7 @@ public final class ChunkQueue {
   private final Queue<QueuedChunk> chunks = new ConcurrentLinkedQueue<>();
   private PartitionPosition fetchPosition;
   private @Nullable SplitError error;
+  private volatile long confirmedHighWatermark = -1;
 
   ChunkQueue(TopicPartition partition, PartitionPosition start, Runnable inputListener) {
     this.partition = partition;
@@ -44,6 +45,15 @@ public final class ChunkQueue {
     }
     fetchPosition = chunk.getEnd();
     chunks.add(new QueuedChunk(chunk, memory));
+  }
+
+  /** Returns the end of the partition when {@link MetadataCheck} last passed records, or -1. */
+  public long getConfirmedHighWatermark() {
+    return confirmedHighWatermark;
+  }
+
+  void setConfirmedHighWatermark(long offset) {
+    confirmedHighWatermark = offset;
   }
 
   void announceInput() {

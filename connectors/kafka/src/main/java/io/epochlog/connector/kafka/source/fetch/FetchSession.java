@@ -25,6 +25,7 @@ import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -53,6 +54,7 @@ final class FetchSession implements AutoCloseable {
   private static final long POLL_TIMEOUT_MILLIS = 100;
   private static final long MEMORY_POLL_TIMEOUT_MILLIS = 5;
   private static final long CONFIG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long CLUSTER_TIME_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final short LAST_VERSION_WITHOUT_TOPIC_ID = 12;
   private static final int MIN_FETCH_BYTES = 64 << 10;
   private static final int MIN_DECODE_BYTES = 192 << 10;
@@ -81,7 +83,7 @@ final class FetchSession implements AutoCloseable {
   private final Map<Node, FetchedRecords> checkedResponses = new LinkedHashMap<>();
   private @Nullable CleanupConfig cleanup;
   private long configDueNanos = System.nanoTime();
-  private boolean hasRequestedClusterTime;
+  private long clusterTimeDueNanos = System.nanoTime();
   private int checkedMetadataVersion = -1;
   private int partitionCount;
   private int leaderCount = 1;
@@ -230,13 +232,35 @@ final class FetchSession implements AutoCloseable {
     }
     if (cleanup != null) {
       guard.checkCleanupConfig(cleanup);
-      if (cleanup.compacted()
-          && !hasRequestedClusterTime
-          && GapPolicy.needsTombstones(options, guard.requirements())) {
-        hasRequestedClusterTime = true;
-        TopicAdmin.runQuery(options, TopicAdmin::fetchClusterMillis)
-            .ifPresent(fetcher.getClock()::setClusterMillis);
-      }
+      requestClusterTime(cleanup);
+    }
+  }
+
+  /** No fetch waits for the time unless the topic may have gaps now. */
+  private void requestClusterTime(CleanupConfig currentCleanup) {
+    if (fetcher.getClock().hasClusterTime()
+        || System.nanoTime() - clusterTimeDueNanos < 0
+        || !GapPolicy.needsTombstones(options, guard.requirements())
+        || !(guard.takesKeyFromRecordKey()
+            || options.format().hasChangeEvents()
+            || !options.checksHistory())) {
+      return;
+    }
+    clusterTimeDueNanos = System.nanoTime() + CLUSTER_TIME_RETRY_NANOS;
+    if (currentCleanup.compacted()
+        || currentCleanup.retentionMillis() == options.deleteRetentionMillis()) {
+      fetchClusterTime();
+    } else {
+      Thread.startVirtualThread(this::fetchClusterTime);
+    }
+  }
+
+  private void fetchClusterTime() {
+    try {
+      TopicAdmin.runQuery(options, TopicAdmin::fetchClusterMillis)
+          .ifPresent(fetcher.getClock()::setClusterMillis);
+    } catch (IOException _) {
+      // The fetches report a broken connection, and a gap reports the missing time.
     }
   }
 
@@ -311,14 +335,13 @@ final class FetchSession implements AutoCloseable {
                 config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
                 config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                 partitions)
-            .isolationLevel(guard.isolationLevel())
+            .isolationLevel(IsolationLevel.READ_COMMITTED)
             .rackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG))
             .setMaxBytes(
                 (int) Math.min(shareBytes, config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
     TombstoneHorizon horizon =
         GapPolicy.needsTombstones(options, guard.requirements())
-            ? new TombstoneHorizon(
-                fetcher.getClock().getEarliestMillis(), currentCleanup.retentionMillis())
+            ? fetcher.getClock().startHorizon(currentCleanup.retentionMillis())
             : null;
     client.sendRequest(node, request, response -> handleRecords(node, due, horizon, response));
   }
@@ -356,12 +379,15 @@ final class FetchSession implements AutoCloseable {
       }
     }
     if (!fetched.isEmpty()) {
+      boolean hasClusterTime = fetcher.getClock().hasClusterTime();
       GapPolicy gaps =
           new GapPolicy(
               options,
               guard.requirements(),
+              guard.takesKeyFromRecordKey(),
               requireNonNull(cleanup).retentionMillis(),
-              fetcher.getClock().getLatestMillis());
+              fetcher.getClock().getLatestMillis(),
+              hasClusterTime);
       boolean needsCheck =
           guard.limitsPartitions()
               || response.requestHeader().apiVersion() <= LAST_VERSION_WITHOUT_TOPIC_ID;
@@ -400,14 +426,16 @@ final class FetchSession implements AutoCloseable {
     cursor.scheduleRetry();
   }
 
-  private void checkResponses() {
+  private void checkResponses() throws IOException {
     for (Node node : List.copyOf(uncheckedResponses.keySet())) {
       FetchedRecords records = requireNonNull(uncheckedResponses.get(node));
       if (client.isDisconnected(node) || records.isExpired(options.timeout())) {
         uncheckedResponses.remove(node);
         records.close();
+        metadataCheck.checkTimeouts(node);
       } else if (metadataCheck.checkResponse(node, records.getReceivedNanos())) {
         uncheckedResponses.remove(node);
+        records.confirmHighWatermarks();
         checkedResponses.put(node, records);
       }
     }

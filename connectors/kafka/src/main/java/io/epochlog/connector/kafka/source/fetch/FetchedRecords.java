@@ -39,6 +39,12 @@ final class FetchedRecords implements AutoCloseable {
     return System.nanoTime() - receivedNanos > timeout.toNanos();
   }
 
+  /** Tells the readers that the records up to each high watermark precede a partition increase. */
+  void confirmHighWatermarks() {
+    partitions.forEach(
+        (cursor, fetched) -> cursor.getQueue().setConfirmedHighWatermark(fetched.highWatermark()));
+  }
+
   boolean isWaitingForMemory() {
     return !memory.isGranted();
   }

@@ -1,10 +1,7 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochlog.connector.kafka.source.TopicGuard;
-import io.epochlog.core.row.KeyHasher;
-import java.util.Comparator;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,23 +11,19 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
- * Asks several brokers about the topic after records have arrived. A producer moves keys only once
- * some broker has told it of the growth, so the records precede it if none reports it now. The
- * broker that returned them does not suffice, because its metadata may lag. Confined to the fetch
- * thread.
+ * Asks every live broker about the topic after records have arrived. A producer moves keys only
+ * once some broker has told it of a partition increase, so the records precede the increase if none
+ * reports it now. A silent broker holds the records until the others list it no longer: they have
+ * then read Kafka's metadata log beyond all that it knew. Confined to the fetch thread.
  */
 public final class MetadataCheck {
-  /** Bounds the requests for each response in a large cluster. */
-  private static final int MAX_BROKER_COUNT = 5;
-
-  /** A broker that has not answered for this long delays only its own records. */
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final TopicGuard guard;
   private final BrokerClient client;
 
-  /** Orders the brokers, so that the fetchers of a cluster ask different ones. */
-  private final long seed = System.nanoTime();
+  /** By broker id, the live brokers in its last answer. */
+  private final Map<Integer, List<Node>> listedBrokers = new HashMap<>();
 
   /** By broker id, when the last answered request was sent. */
   private final Map<Integer, Long> confirmedNanos = new HashMap<>();
@@ -45,18 +38,37 @@ public final class MetadataCheck {
 
   /** Returns whether a response of {@code origin} may be used, and otherwise sends the requests. */
   public boolean checkResponse(Node origin, long receivedNanos) {
+    List<Node> brokers = listBrokers(origin);
+
     boolean confirmed = checkBroker(origin, receivedNanos);
-    List<Node> brokers =
-        client.getMetadata().fetch().nodes().stream()
-            .sorted(Comparator.comparingLong(node -> KeyHasher.mixBits(seed + node.id())))
-            .limit(guard.limitsPartitions() ? MAX_BROKER_COUNT : 0)
-            .toList();
     for (Node broker : brokers) {
-      confirmed &=
-          checkBroker(broker, receivedNanos)
-              || System.nanoTime() - requireNonNull(pendingNanos.get(broker.id())) > TIMEOUT_NANOS;
+      confirmed &= checkBroker(broker, receivedNanos);
+    }
+    if (!confirmed) {
+      // The origin is asked again, because it may have removed a silent broker from its list.
+      var _ = checkBroker(origin, System.nanoTime() - LIST_INTERVAL_NANOS);
     }
     return confirmed;
+  }
+
+  /** Throws if a response of {@code origin} has waited for another broker for the whole timeout. */
+  public void checkTimeouts(Node origin) throws IOException {
+    long nowNanos = System.nanoTime();
+    for (Node broker : listBrokers(origin)) {
+      if (broker.id() != origin.id()
+          && nowNanos - pendingNanos.getOrDefault(broker.id(), nowNanos)
+              > guard.options().timeout().toNanos()) {
+        throw new IOException(
+            "broker %d at %s:%d does not answer, and every live broker must confirm the partition count because a sink needs key order"
+                .formatted(broker.id(), broker.host(), broker.port()));
+      }
+    }
+  }
+
+  private List<Node> listBrokers(Node origin) {
+    return guard.limitsPartitions()
+        ? listedBrokers.getOrDefault(origin.id(), client.getMetadata().fetch().nodes())
+        : List.of();
   }
 
   private boolean checkBroker(Node broker, long receivedNanos) {
@@ -77,6 +89,7 @@ public final class MetadataCheck {
             if (response.responseBody() instanceof MetadataResponse body
                 && !body.errors().containsKey(topic)) {
               guard.checkMetadata(body.buildCluster());
+              listedBrokers.put(broker.id(), List.copyOf(body.brokers()));
               confirmedNanos.put(broker.id(), nowNanos);
               pendingNanos.remove(broker.id());
             } else {

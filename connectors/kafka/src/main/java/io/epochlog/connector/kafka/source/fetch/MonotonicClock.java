@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -17,6 +18,8 @@ public final class MonotonicClock implements Time {
   /** How far the clock of Kafka's controller is ahead of {@link #milliseconds}; 0 if unknown. */
   private volatile long clusterSkewMillis;
 
+  private volatile boolean hasClusterTime;
+
   public MonotonicClock() {
     this(System::currentTimeMillis);
   }
@@ -29,6 +32,23 @@ public final class MonotonicClock implements Time {
   /** Adds a third clock to the bounds, in case the wall clock was wrong from the start. */
   public void setClusterMillis(long clusterMillis) {
     clusterSkewMillis = clusterMillis - milliseconds();
+    hasClusterTime = true;
+  }
+
+  /**
+   * Returns whether the bounds include the controller's time, so that they compare across
+   * processes.
+   */
+  public boolean hasClusterTime() {
+    return hasClusterTime;
+  }
+
+  /** Returns a horizon that starts now. */
+  public TombstoneHorizon startHorizon(long retentionMillis) {
+    boolean isTrusted = hasClusterTime;
+    long nowMillis = getEarliestMillis();
+    return new TombstoneHorizon(
+        isTrusted ? nowMillis : TombstoneHorizon.UNKNOWN_TIME, retentionMillis, nowMillis);
   }
 
   /** Returns a time that is not after the true one, whether a jump was an error or a correction. */

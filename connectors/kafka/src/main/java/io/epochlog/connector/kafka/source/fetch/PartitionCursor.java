@@ -65,7 +65,7 @@ final class PartitionCursor {
 
   /** Returns the position of the next fetch. */
   PartitionPosition getPosition() {
-    return queue.getFetchPosition().withLossCount(options.baseline().getLossCount());
+    return queue.getFetchPosition().withLossCount(options.state().baseline().getLossCount());
   }
 
   int getLargestRecordBytes() {
@@ -144,7 +144,7 @@ final class PartitionCursor {
     if (horizon != null) {
       // A lower retention may expire unread tombstones, even if it is raised before their gap.
       TombstoneHorizon saved =
-          Objects.requireNonNullElse(position.horizon(), options.baseline().horizon());
+          Objects.requireNonNullElse(position.horizon(), options.state().baseline().horizon());
       if (horizon.retentionMillis() < saved.retentionMillis()) {
         position = position.withHorizon(saved.limitRetention(horizon));
       }
@@ -179,14 +179,16 @@ final class PartitionCursor {
     } else if (epochEnd.endOffset() >= 0 && epochEnd.endOffset() < offset) {
       moveTo(epochEnd.endOffset(), Optional.of(epochEnd.leaderEpoch()));
     } else {
-      moveTo(Math.min(offset, options.baseline().getAcceptedOffset(getPartition())), leaderEpoch);
+      moveTo(
+          Math.min(offset, options.state().baseline().getAcceptedOffset(getPartition())),
+          leaderEpoch);
     }
   }
 
   /** Handles a position that lies outside the leader's log. */
   void handleMissingOffset() throws IOException {
     PartitionPosition position = getPosition();
-    long acceptedOffset = options.baseline().getAcceptedOffset(getPartition());
+    long acceptedOffset = options.state().baseline().getAcceptedOffset(getPartition());
     if (position.offset() < acceptedOffset) {
       long firstOffset =
           TopicAdmin.runQuery(options, admin -> admin.fetchFirstOffset(queue.getPartition()));
@@ -219,13 +221,13 @@ final class PartitionCursor {
   private boolean lacksLastRecord(EpochEndOffset epochEnd) {
     PartitionPosition position = getPosition();
     return epochEnd.leaderEpoch() < position.leaderEpoch()
-        && position.offset() != options.getStartPosition(getPartition()).offset()
-        && position.offset() > options.baseline().getAcceptedOffset(getPartition());
+        && position.offset() != options.state().getStartPosition(getPartition()).offset()
+        && position.offset() > options.state().baseline().getAcceptedOffset(getPartition());
   }
 
   /** An accepted loss covers a truncation only until the partition's next successful fetch. */
   private boolean hasUnusedAcceptance() {
-    return queue.getFetchPosition().lossCount() < options.baseline().getLossCount();
+    return queue.getFetchPosition().lossCount() < options.state().baseline().getLossCount();
   }
 
   private void stopAtLoss(String cause) {
@@ -251,7 +253,9 @@ final class PartitionCursor {
     return saved == null
         || saved.retentionMillis() != next.retentionMillis()
         || next.startMillis() < saved.startMillis()
-        || next.startMillis() - saved.startMillis()
+        || Math.max(
+                next.startMillis() - saved.startMillis(),
+                next.localStartMillis() - saved.localStartMillis())
             > Math.min(next.retentionMillis(), TimeUnit.DAYS.toMillis(1))
                 / HORIZON_UPDATES_PER_RETENTION;
   }

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.PartitionHistory;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -46,16 +45,14 @@ public final class RecordChunk {
   private final byte[] data;
   private final PartitionPosition end;
   private final double storedBytesPerOffset;
-  private final long newGapOffset;
 
   public RecordChunk(
       PartitionPosition start,
       List<Entry> entries,
       byte[] data,
       PartitionPosition end,
-      double storedBytesPerOffset,
-      long newGapOffset) {
-    this.newGapOffset = newGapOffset;
+      double storedBytesPerOffset) {
+
     this.storedBytesPerOffset = storedBytesPerOffset;
     this.start = start;
     this.entries = entries;
@@ -65,7 +62,7 @@ public final class RecordChunk {
 
   /** Returns a chunk that only moves its reader to {@code position}. */
   static RecordChunk createEmpty(PartitionPosition position) {
-    return new RecordChunk(position, List.of(), new byte[0], position, 0, PartitionHistory.NO_GAP);
+    return new RecordChunk(position, List.of(), new byte[0], position, 0);
   }
 
   public int getRecordCount() {
@@ -102,14 +99,6 @@ public final class RecordChunk {
   /** Returns the size on the broker of the last batch, divided by its offsets. */
   public double getStoredBytesPerOffset() {
     return storedBytesPerOffset;
-  }
-
-  /**
-   * Returns the first offset that compaction removed after the submission, or {@link
-   * PartitionHistory#NO_GAP}.
-   */
-  public long getNewGapOffset() {
-    return newGapOffset;
   }
 
   public byte[] getData() {

@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param retentionMillis the topic's present {@code delete.retention.ms}
  * @param receivedMillis when the response that has the gaps arrived
+ * @param hasClusterTime whether the clock of Kafka's controller confirms {@code receivedMillis}
  */
 public record GapPolicy(
     KafkaOptions options,
     Set<InputRequirement> requirements,
+    boolean takesKeyFromRecordKey,
     long retentionMillis,
-    long receivedMillis) {
+    long receivedMillis,
+    boolean hasClusterTime) {
 
   /** Returns whether a missed tombstone would leave a row in a sink. */
   public static boolean needsTombstones(KafkaOptions options, Set<InputRequirement> requirements) {
@@ -26,18 +29,14 @@ public record GapPolicy(
         && options.tombstones() != KafkaOptions.Tombstones.SKIP;
   }
 
-  /**
-   * Throws unless the reader at {@code position} may continue at {@code gapEnd}. Returns whether
-   * the records were removed after the submission and the last accepted loss.
-   */
-  public boolean checkGap(int partition, PartitionPosition position, long gapEnd)
-      throws GapException {
-    TopicBaseline baseline = options.baseline();
+  /** Throws unless the reader at {@code position} may continue at {@code gapEnd}. */
+  public void checkGap(int partition, PartitionPosition position, long gapEnd) throws GapException {
+    TopicBaseline baseline = options.state().baseline();
     if (gapEnd <= baseline.getAcceptedOffset(partition)) {
-      return false;
+      return;
     }
     boolean precedesJob =
-        baseline.coversGap(partition, position, gapEnd, options.getEndOffset(partition));
+        baseline.coversGap(partition, position, gapEnd, options.state().getEndOffset(partition));
     boolean mayPrecedeJob = precedesJob || baseline.isUncounted(partition, gapEnd);
     String reason =
         mayPrecedeJob && !requirements.contains(InputRequirement.COMPLETE_HISTORY)
@@ -54,7 +53,6 @@ public record GapPolicy(
     if (!precedesJob && needsTombstones(options, requirements)) {
       checkHorizon(position, gapEnd);
     }
-    return !mayPrecedeJob;
   }
 
   /** Returns why the last record of each key does not suffice, or null if it does. */
@@ -63,13 +61,17 @@ public record GapPolicy(
         || requirements.contains(InputRequirement.EVERY_RECORD)) {
       return "a sink needs every record";
     }
-    if (!options.format().hasChangeEvents()) {
-      return requirements.contains(InputRequirement.HIGHEST_VERSION_PER_KEY)
-          ? "a sink has a version_column, whose highest value may have been in one of them"
-          : null;
+    boolean hasChangeEvents = options.format().hasChangeEvents();
+    if (!hasChangeEvents && requirements.contains(InputRequirement.HIGHEST_VERSION_PER_KEY)) {
+      return "a sink has a version_column, whose highest value may have been in one of them";
     }
     if (!requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY)) {
       return null;
+    }
+    if (!hasChangeEvents) {
+      return takesKeyFromRecordKey
+          ? null
+          : "the schema's key does not come from the record key, so they may include the last record of a key; if the record key holds the schema's key, take the key columns from it, as with fields: {COLUMN: $key} and ignore_fields: [COLUMN], and run job update";
     }
     if (options.format().allowsOtherKey()) {
       return "with debezium.full_before they may be the only events that name a row's old key";
@@ -81,7 +83,7 @@ public record GapPolicy(
 
   private void checkHorizon(PartitionPosition position, long gapEnd) throws GapException {
     TombstoneHorizon horizon =
-        Objects.requireNonNullElse(position.horizon(), options.baseline().horizon());
+        Objects.requireNonNullElse(position.horizon(), options.state().baseline().horizon());
     long minRetentionMillis = Math.min(retentionMillis, horizon.retentionMillis());
     if (minRetentionMillis == CleanupConfig.UNKNOWN_RETENTION) {
       throw new GapException(
@@ -90,14 +92,27 @@ public record GapPolicy(
           "without the topic's delete.retention.ms an expired tombstone cannot be ruled out;"
               + " allow DescribeConfigs on the topic, or set delete_retention in the source and run job update");
     }
+    if (horizon.localStartMillis() != TombstoneHorizon.UNKNOWN_TIME
+        && Math.abs(receivedMillis - horizon.localStartMillis()) < minRetentionMillis) {
+      return;
+    }
+    String advice =
+        options.describeAcceptance(
+            "reload this partition's keys: delete from each upsert table those that the topic no longer has");
+    if (!hasClusterTime && minRetentionMillis > 0) {
+      throw new GapException(
+          position,
+          gapEnd,
+          "tombstones among them may have expired, which only the clock of Kafka's controller can rule out; allow Describe on the Kafka cluster, so that the job can read it; otherwise, "
+              + advice);
+    }
     // A start in the future shows that one of the two clocks is wrong by that much.
     if (Math.abs(receivedMillis - horizon.startMillis()) >= minRetentionMillis) {
       throw new GapException(
           position.withHorizon(TombstoneHorizon.EXPIRED),
           gapEnd,
           "tombstones among them may have expired (delete.retention.ms), so deleted keys would stay in the sinks; "
-              + options.describeAcceptance(
-                  "reload this partition's keys: delete from each upsert table those that the topic no longer has"));
+              + advice);
     }
   }
 

@@ -24,12 +24,12 @@ public final class GapRangeSplitter {
       throws IOException {
     KafkaOptions options = KafkaOptions.parse(resolved);
     List<PartitionPosition> positions =
-        options.getPositions(splits, options.baseline().endOffsets().size());
+        options.state().getPositions(splits, options.state().baseline().endOffsets().size());
     List<GapRange> allRanges = new ArrayList<>();
     for (int partition = 0; partition < positions.size(); partition++) {
-      List<GapRange> ranges = options.baseline().gapRanges().get(partition);
-      long end = options.getEndOffset(partition);
-      for (GapRange range : options.baseline().getGapRanges(partition)) {
+      List<GapRange> ranges = options.state().baseline().gapRanges().get(partition);
+      long end = options.state().getEndOffset(partition);
+      for (GapRange range : options.state().baseline().getGapRanges(partition)) {
         if (range.missingCount() != GapRange.NO_RECORDS
             && range.startOffset() < end
             && end < range.endOffset()
@@ -39,7 +39,7 @@ public final class GapRangeSplitter {
       }
       allRanges.addAll(ranges);
     }
-    return allRanges.equals(List.copyOf(options.baseline().gapRanges().values()))
+    return allRanges.equals(List.copyOf(options.state().baseline().gapRanges().values()))
         ? resolved
         : resolved.withOption(
             TopicBaseline.GAP_RANGES,
@@ -55,7 +55,7 @@ public final class GapRangeSplitter {
     PartitionPosition start = positions.get(partition);
     InitialGaps gaps =
         new InitialGaps(
-            partition, positions.size(), start.offset(), options.getEndOffset(partition));
+            partition, positions.size(), start.offset(), options.state().getEndOffset(partition));
     gaps.addOffset(start.offset() - 1, start.missingCount());
     PartitionPosition reached =
         TopicScan.scanInParallel(
@@ -72,7 +72,7 @@ public final class GapRangeSplitter {
     // The last chunk may reach beyond the range.
     long missingCount =
         Math.min(reached.missingCount(), gaps.getMaxMissingCount(merged.endOffset()));
-    List<GapRange> stored = options.baseline().gapRanges().get(partition);
+    List<GapRange> stored = options.state().baseline().gapRanges().get(partition);
     if (missingCount > merged.missingCount()) {
       return stored;
     }

@@ -8,6 +8,7 @@ import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
+import io.epochlog.connector.kafka.source.TopicState;
 import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.kafka.source.gap.InitialGaps.GapRange;
@@ -28,8 +29,6 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  *     or {@link #UNKNOWN_COUNT}
  * @param gapRanges where those offsets are, in ascending order
  * @param acceptedOffsets records below these may be missing
- * @param keyOrderOffsets where the first sink that needs key order has started; empty if it got
- *     earlier rows
  * @param configuredLossCount the option {@code accept_loss}
  * @param recreationLossCount the value of {@code accept_loss} that accepted the topic's id, or 0
  */
@@ -39,11 +38,9 @@ public record TopicBaseline(
     List<Long> missingCounts,
     ListMultimap<Integer, GapRange> gapRanges,
     List<Long> acceptedOffsets,
-    List<Long> keyOrderOffsets,
     int configuredLossCount,
     int recreationLossCount) {
   public static final String ACCEPT_LOSS = "accept_loss";
-  public static final String KEY_ORDER_OFFSETS = "baseline.key_order_offsets";
   public static final String RECREATION_LOSS_COUNT = "baseline.recreation_loss_count";
 
   /** The partition is compacted, and was not counted to its end. */
@@ -64,20 +61,18 @@ public record TopicBaseline(
           MISSING_COUNTS,
           GAP_RANGES,
           ACCEPTED_OFFSETS,
-          KEY_ORDER_OFFSETS,
           RECREATION_LOSS_COUNT);
 
   public static TopicBaseline parse(ConnectorOptions options) {
     return new TopicBaseline(
         new TombstoneHorizon(
             options.getLong(TIME, 0), options.getLong(RETENTION, CleanupConfig.UNKNOWN_RETENTION)),
-        KafkaOptions.parseResolvedNumbers(options, END_OFFSETS),
-        KafkaOptions.parseResolvedNumbers(options, MISSING_COUNTS),
+        TopicState.parseResolvedNumbers(options, END_OFFSETS),
+        TopicState.parseResolvedNumbers(options, MISSING_COUNTS),
         Multimaps.index(
             Lists.transform(options.getList(GAP_RANGES), text -> GapRange.parse(GAP_RANGES, text)),
             GapRange::partition),
-        KafkaOptions.parseResolvedNumbers(options, ACCEPTED_OFFSETS),
-        KafkaOptions.parseResolvedNumbers(options, KEY_ORDER_OFFSETS),
+        TopicState.parseResolvedNumbers(options, ACCEPTED_OFFSETS),
         parseLossCount(options),
         (int) options.getLong(RECREATION_LOSS_COUNT, 0, 0, Integer.MAX_VALUE));
   }
@@ -92,7 +87,8 @@ public record TopicBaseline(
     KafkaOptions options = KafkaOptions.parse(resolved);
     CleanupConfig cleanup = admin.fetchCleanupConfig();
     ConnectorOptions measured = startHorizon(resolved, admin, cleanup);
-    List<Long> ends = admin.fetchOffsets(options.startOffsets().size(), OffsetSpec.latest());
+    List<Long> ends =
+        admin.fetchOffsets(options.state().startOffsets().size(), OffsetSpec.latest());
     List<InitialGaps> gaps =
         IntStream.range(0, ends.size())
             .mapToObj(
@@ -100,8 +96,8 @@ public record TopicBaseline(
                     new InitialGaps(
                         partition,
                         ends.size(),
-                        options.startOffsets().get(partition),
-                        options.getEndOffset(partition)))
+                        options.state().startOffsets().get(partition),
+                        options.state().getEndOffset(partition)))
             .toList();
     TopicScan.RecordVisitor visitor =
         (partition, chunk, index) -> {
@@ -110,7 +106,7 @@ public record TopicBaseline(
           return true;
         };
     List<PartitionPosition> reached =
-        TopicScan.sampleRecords(options, options.startOffsets(), ends, visitor);
+        TopicScan.sampleRecords(options, options.state().startOffsets(), ends, visitor);
     boolean compacted =
         cleanup.compacted() || reached.stream().anyMatch(position -> position.missingCount() > 0);
     if (compacted && options.checksHistory()) {
@@ -124,7 +120,7 @@ public record TopicBaseline(
       counts.add(counted || !compacted ? position.missingCount() : UNKNOWN_COUNT);
     }
     return measureEnds(measured, admin, ends.size())
-        .withOption(MISSING_COUNTS, KafkaOptions.formatNumbers(counts))
+        .withOption(MISSING_COUNTS, TopicState.formatNumbers(counts))
         .withOption(
             GAP_RANGES,
             gaps.stream()
@@ -136,10 +132,8 @@ public record TopicBaseline(
   /** Sets {@code endOffsets}. A record behind an open transaction precedes the job too. */
   public static ConnectorOptions measureEnds(
       ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
-    return resolved
-        .withOption(KEY_ORDER_OFFSETS)
-        .withOption(
-            END_OFFSETS, KafkaOptions.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
+    return resolved.withOption(
+        END_OFFSETS, TopicState.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
   }
 
   /**
@@ -153,7 +147,7 @@ public record TopicBaseline(
         .withOption(GAP_RANGES)
         .withOption(
             ACCEPTED_OFFSETS,
-            KafkaOptions.formatNumbers(admin.fetchOffsets(partitionCount, OffsetSpec.latest())));
+            TopicState.formatNumbers(admin.fetchOffsets(partitionCount, OffsetSpec.latest())));
   }
 
   /** Returns 0 until an update accepts a loss, which the value in a submitted file does not. */
@@ -162,11 +156,11 @@ public record TopicBaseline(
   }
 
   public long getEndOffset(int partition) {
-    return KafkaOptions.getOrZero(endOffsets, partition);
+    return TopicState.getOrZero(endOffsets, partition);
   }
 
   long getMissingCount(int partition) {
-    return KafkaOptions.getOrZero(missingCounts, partition);
+    return TopicState.getOrZero(missingCounts, partition);
   }
 
   /**
@@ -213,17 +207,16 @@ public record TopicBaseline(
   }
 
   public long getAcceptedOffset(int partition) {
-    return KafkaOptions.getOrZero(acceptedOffsets, partition);
+    return TopicState.getOrZero(acceptedOffsets, partition);
   }
 
   private static ConnectorOptions startHorizon(
       ConnectorOptions options, TopicAdmin admin, CleanupConfig cleanup) {
     MonotonicClock clock = new MonotonicClock();
-    if (cleanup.compacted()) {
-      admin.fetchClusterMillis().ifPresent(clock::setClusterMillis);
-    }
+    admin.fetchClusterMillis().ifPresent(clock::setClusterMillis);
     return options
-        .withOption(TIME, Long.toString(clock.getEarliestMillis()))
+        .withOption(
+            TIME, Long.toString(clock.startHorizon(cleanup.retentionMillis()).startMillis()))
         .withOption(RETENTION, Long.toString(cleanup.retentionMillis()));
   }
 }

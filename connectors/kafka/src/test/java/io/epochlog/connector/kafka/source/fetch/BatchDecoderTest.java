@@ -81,7 +81,13 @@ class BatchDecoderTest {
     return new BatchDecoder(
         new PartitionData().setRecords(batch),
         new PartitionPosition(11, PartitionPosition.NO_EPOCH),
-        new GapPolicy(OPTIONS, Set.of(InputRequirement.EVERY_RECORD), 0, 0),
+        new GapPolicy(
+            OPTIONS,
+            Set.of(InputRequirement.EVERY_RECORD),
+            /* takesKeyFromRecordKey= */ false,
+            0,
+            0,
+            /* hasClusterTime= */ false),
         1 << 20);
   }
 }

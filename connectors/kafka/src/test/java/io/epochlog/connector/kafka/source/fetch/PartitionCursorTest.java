@@ -8,7 +8,6 @@ import io.epochlog.connector.kafka.source.SourceSetup;
 import io.epochlog.connector.kafka.source.TopicGuard;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,7 +33,7 @@ class PartitionCursorTest {
     ChunkQueue queue =
         new ChunkQueue(new TopicPartition("events", 0), new PartitionPosition(150, 2), () -> {});
     PartitionCursor cursor =
-        new PartitionCursor(options, new Fetcher(new TopicGuard(options, Set.of())), queue);
+        new PartitionCursor(options, new Fetcher(new TopicGuard(options)), queue);
 
     cursor.checkTruncation(
         new EpochEndOffset().setLeaderEpoch(answeredEpoch).setEndOffset(answeredEnd),

@@ -1,14 +1,13 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
-import io.epochlog.connector.kafka.source.fetch.BrokerClient;
-import io.epochlog.connector.kafka.source.fetch.MetadataCheck;
-import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
-import io.epochlog.connector.kafka.source.fetch.ResponsePool;
-import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.SourceSetup;
+import io.epochlog.connector.kafka.source.TopicGuard;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -35,9 +34,11 @@ import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A fake leader that reports one partition, and a broker that never answers. */
+@Tag("slow")
 class MetadataCheckTest {
   private static final String TOPIC = "events";
   private static final InetAddress HOST = InetAddress.getLoopbackAddress();
@@ -45,10 +46,12 @@ class MetadataCheckTest {
   @AutoClose private final ServerSocket leader = new ServerSocket(0, 50, HOST);
   @AutoClose private final ServerSocket silent = new ServerSocket(0, 50, HOST);
 
+  private volatile boolean listsSilentBroker = true;
+
   MetadataCheckTest() throws IOException {}
 
   @Test
-  void expectedFailureOnlyASilentBrokerKnowsOfAGrowth() throws IOException {
+  void holdsRecordsUntilASilentBrokerIsNoLongerListed() throws IOException {
     Thread.startVirtualThread(() -> acceptConnections(leader));
     KafkaOptions options =
         KafkaOptions.parse(
@@ -62,18 +65,27 @@ class MetadataCheckTest {
         new BrokerClient(
             options.client().loadConsumerConfig(), TOPIC, pool, new MonotonicClock())) {
       MetadataCheck check =
-          new MetadataCheck(new TopicGuard(options, Set.of(InputRequirement.KEY_ORDER)), client);
+          new MetadataCheck(
+              new TopicGuard(
+                  options,
+                  Set.of(InputRequirement.KEY_ORDER),
+                  /* takesKeyFromRecordKey= */ false,
+                  /* hasTopicInKey= */ false),
+              client);
       client.getMetadata().requestUpdate(/* resetEquivalentResponseBackoff= */ true);
       assertThat(pollUntil(client, () -> client.getMetadata().fetch().nodeById(1) != null))
           .isTrue();
       Node origin = client.getMetadata().fetch().nodeById(0);
+      assertThat(pollUntil(client, () -> client.prepareNode(origin))).isTrue();
       long receivedNanos = System.nanoTime();
 
-      boolean isReleased = pollUntil(client, () -> check.checkResponse(origin, receivedNanos));
+      BooleanSupplier isReleased = () -> check.checkResponse(origin, receivedNanos);
 
-      ExpectedFailure.assertFailsWith(
-          "records are released",
-          () -> assertThat(isReleased).as("records are released").isFalse());
+      assertThat(pollUntil(client, isReleased)).as("records are released").isFalse();
+      assertThatThrownBy(() -> check.checkTimeouts(origin)).hasMessageContaining("broker 1 at");
+
+      listsSilentBroker = false;
+      assertThat(pollUntil(client, isReleased)).as("records are released").isTrue();
     }
   }
 
@@ -132,7 +144,7 @@ class MetadataCheckTest {
 
   private MetadataResponseData createMetadata() {
     MetadataResponseData metadata = new MetadataResponseData();
-    for (ServerSocket broker : List.of(leader, silent)) {
+    for (ServerSocket broker : listsSilentBroker ? List.of(leader, silent) : List.of(leader)) {
       metadata
           .brokers()
           .add(

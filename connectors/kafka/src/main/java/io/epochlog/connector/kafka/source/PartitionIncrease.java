@@ -1,0 +1,119 @@
+package io.epochlog.connector.kafka.source;
+
+import com.google.common.collect.Lists;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.SourceUpdate;
+import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
+import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resolves an update that raises {@code partitions}.
+ *
+ * <p>{@link TopicGuard} stops the job before any record that follows the increase. So every saved
+ * record precedes every record that the increase has moved, and an order barrier at the saved
+ * offsets is right. Nothing orders the unread records of two partitions: a check of key order stops
+ * at a key that is in both.
+ */
+final class PartitionIncrease {
+  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
+
+  private final SourceState current;
+  private final KafkaOptions stored;
+  private final KafkaOptions options;
+  private final KafkaOptions.KeyOrderCheck requestedCheck;
+  private ConnectorOptions updated;
+
+  PartitionIncrease(
+      SourceState current, ConnectorOptions updated, KafkaOptions.KeyOrderCheck requestedCheck) {
+    this.current = current;
+    this.updated = updated;
+    this.requestedCheck = requestedCheck;
+    stored = KafkaOptions.parse(current.options());
+    options = KafkaOptions.parse(updated);
+  }
+
+  SourceUpdate resolveUpdate() throws IOException {
+    int partitionCount = options.getPartitionCount();
+    PlacementSample unread =
+        new PlacementSample(
+            options, current.schema(), PlacementClaim.intersectRules(stored, current.splits()));
+    unread.addUnreadRecords(
+        Lists.transform(
+            options.state().getPositions(current.splits(), partitionCount),
+            PartitionPosition::offset));
+    storeLargeColumns(unread.getLargeColumns());
+    boolean hasStopped = !hasReadNewPartition();
+    boolean keepsSourceCheck =
+        options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE && resolveSourceCheck(unread);
+    // Under the source's check, an unread record that precedes the increase stops its partition.
+    // Otherwise a saved record may have overtaken it, which a barrier would hide from the sinks.
+    boolean isOrdered = hasStopped && (keepsSourceCheck || !wasBehind());
+    if (hasStopped && !isOrdered) {
+      NOTICES.info(
+          "The job had not read topic {} to its end when it gained partitions, so the order of moved keys is unknown. A sink that needs key order stops at the first.",
+          options.topic());
+    }
+    return new SourceUpdate(
+        updated,
+        TopicSource.listSplitIds(
+            options.state().isBounded() ? options.state().endOffsets().size() : partitionCount),
+        "",
+        /* orderBarrier= */ isOrdered,
+        /* dependsOnOffsets= */ true);
+  }
+
+  /**
+   * Leaves the check to the sinks unless the unread records follow the new count. Returns whether
+   * the source keeps it.
+   */
+  private boolean resolveSourceCheck(PlacementSample unread) {
+    boolean isRequested = requestedCheck == KafkaOptions.KeyOrderCheck.SOURCE;
+    Optional<String> mismatch = unread.findMismatch();
+    if (mismatch.isPresent() && (isRequested || wasBehind())) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          "%s is unread, and is not in the partition that its key has among %d; set key_order_check: sink in the source, and if a producer has moved keys before the partition increase, reload those keys"
+              .formatted(mismatch.orElseThrow(), options.getPartitionCount()));
+    }
+    // A single partition has shown nothing about the producers' partitioner.
+    boolean isKnown = isRequested || stored.getPartitionCount() > 1 || unread.isConclusive();
+    if (mismatch.isEmpty() && isKnown) {
+      return true;
+    }
+    updated = KafkaOptions.KeyOrderCheck.SINK.storeChoice(updated);
+    return false;
+  }
+
+  /** Returns whether the job has passed the increase, as it does if no sink needs key order. */
+  private boolean hasReadNewPartition() {
+    return current.splits().stream()
+        .anyMatch(
+            split ->
+                Integer.parseInt(split.id()) >= stored.getPartitionCount()
+                    && stored.state().getPosition(split).offset() > 0);
+  }
+
+  private boolean wasBehind() {
+    return current.splits().stream()
+        .anyMatch(split -> new PartitionHistory(split.offset()).isBehind());
+  }
+
+  private void storeLargeColumns(BitSet columns) {
+    stored.state().largeColumns().forEach(index -> columns.set(index.intValue()));
+    for (Split split : current.splits()) {
+      columns.or(new PartitionHistory(split.offset()).getFields().getLargeColumns());
+    }
+    updated =
+        updated.withOption(
+            TopicState.LARGE_COLUMNS, TopicState.formatNumbers(columns.stream().boxed().toList()));
+  }
+}

@@ -1,0 +1,156 @@
+package io.epochlog.connector.kafka.source;
+
+import com.google.common.primitives.Longs;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
+import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What commands have resolved or recorded about one topic. It is stored among the source's options.
+ * Lists are by partition.
+ *
+ * @param topicId empty until the job is submitted
+ * @param startOffsets a partition beyond the list starts at offset 0
+ * @param startEpochs the leader epoch of each start offset
+ * @param endOffsets exclusive; empty if the source has no end
+ * @param barrierOffsets where the splits end for an order barrier that an earlier release has
+ *     planned; empty once the job has passed it
+ * @param stageEndOffsets where a job waits whose update of {@code partitions} release 0.3.0 or
+ *     earlier has not finished; otherwise empty
+ * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
+ *     increase, because a key's large value may be in its former partition
+ * @param placementGeneration rises to discard the placement claims in the offsets
+ */
+public record TopicState(
+    String topicId,
+    List<Long> startOffsets,
+    List<Integer> startEpochs,
+    List<Long> endOffsets,
+    List<Long> barrierOffsets,
+    List<Long> stageEndOffsets,
+    List<Long> largeColumns,
+    int placementGeneration,
+    TopicBaseline baseline,
+    SkippedRecords skippedRecords) {
+  static final String TOPIC_ID = "topic_id";
+  static final String START_OFFSETS = "start_offsets";
+  static final String START_EPOCHS = "start_epochs";
+  static final String END_OFFSETS = "end_offsets";
+  static final String STAGE_END_OFFSETS = "stage.end_offsets";
+  static final String LARGE_COLUMNS = "stage.large_columns";
+  static final String PLACEMENT_GENERATION = "placement_generation";
+
+  /** The keys that {@code job update} carries over from the stored options. */
+  static final List<String> RETAINED_KEYS =
+      Stream.concat(
+              TopicBaseline.RESOLVED_KEYS.stream(),
+              Stream.of(
+                  TOPIC_ID,
+                  START_OFFSETS,
+                  START_EPOCHS,
+                  LARGE_COLUMNS,
+                  PLACEMENT_GENERATION,
+                  KafkaOptions.KEY_ORDER_CHECK,
+                  SkippedRecords.KEY,
+                  SourceFactory.ORDER_BARRIER_KEY,
+                  TopicBaseline.ACCEPT_LOSS))
+          .toList();
+
+  static TopicState parse(ConnectorOptions options) {
+    return new TopicState(
+        options.getString(TOPIC_ID, ""),
+        parseOffsets(options, START_OFFSETS),
+        parseResolvedNumbers(options, START_EPOCHS).stream().map(Long::intValue).toList(),
+        parseOffsets(options, END_OFFSETS),
+        parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
+        parseResolvedNumbers(options, STAGE_END_OFFSETS),
+        parseResolvedNumbers(options, LARGE_COLUMNS),
+        (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
+        TopicBaseline.parse(options),
+        SkippedRecords.parse(options));
+  }
+
+  boolean isBounded() {
+    return !endOffsets.isEmpty();
+  }
+
+  public PartitionPosition getStartPosition(int partition) {
+    if (baseline.recreationLossCount() > 0) {
+      return new PartitionPosition(0, PartitionPosition.NO_EPOCH)
+          .withLossCount(baseline.recreationLossCount());
+    }
+    return new PartitionPosition(
+        getOrZero(startOffsets, partition),
+        partition < startEpochs.size() ? startEpochs.get(partition) : PartitionPosition.NO_EPOCH);
+  }
+
+  /** Returns where {@code split} resumes. An offset in a topic that was deleted does not count. */
+  public PartitionPosition getPosition(Split split) {
+    PartitionPosition saved =
+        split.offset().isEmpty()
+            ? null
+            : PartitionPosition.decode(PendingDeadLetters.getPositionBytes(split.offset()));
+    return saved == null || saved.lossCount() < baseline.recreationLossCount()
+        ? getStartPosition(Integer.parseInt(split.id()))
+        : saved;
+  }
+
+  /** Returns by partition where a job with {@code splits} resumes. */
+  public List<PartitionPosition> getPositions(List<Split> splits, int partitionCount) {
+    Map<Integer, PartitionPosition> saved = new HashMap<>();
+    splits.forEach(split -> saved.put(Integer.valueOf(split.id()), getPosition(split)));
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> saved.getOrDefault(partition, getStartPosition(partition)))
+        .toList();
+  }
+
+  public long getEndOffset(int partition) {
+    return isBounded() ? getOrZero(endOffsets, partition) : Long.MAX_VALUE;
+  }
+
+  /** Returns whether some partition ends at a higher offset than in {@code other}. */
+  boolean endsAfter(TopicState other) {
+    return other.isBounded()
+        && (!isBounded()
+            || IntStream.range(0, endOffsets.size())
+                .anyMatch(partition -> getEndOffset(partition) > other.getEndOffset(partition)));
+  }
+
+  public static long getOrZero(List<Long> numbers, int partition) {
+    return partition < numbers.size() ? numbers.get(partition) : 0;
+  }
+
+  public static String[] formatNumbers(List<? extends Number> numbers) {
+    return numbers.stream().map(String::valueOf).toArray(String[]::new);
+  }
+
+  public static List<Long> parseResolvedNumbers(ConnectorOptions options, String key) {
+    try {
+      return options.getList(key).stream().map(Long::valueOf).toList();
+    } catch (NumberFormatException _) {
+      throw new InvalidOptionException(key, "remove this key; the submission sets it");
+    }
+  }
+
+  private static List<Long> parseOffsets(ConnectorOptions options, String key) {
+    List<Long> offsets = new ArrayList<>();
+    for (String text : options.getList(key)) {
+      Long offset = Longs.tryParse(text.strip());
+      if (offset == null || offset < 0) {
+        throw new InvalidOptionException(
+            key, "expected one offset of 0 or more for each partition, but got \"" + text + "\"");
+      }
+      offsets.add(offset);
+    }
+    return offsets;
+  }
+}

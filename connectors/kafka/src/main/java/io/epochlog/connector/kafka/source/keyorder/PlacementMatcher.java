@@ -1,0 +1,82 @@
+package io.epochlog.connector.kafka.source.keyorder;
+
+import io.epochlog.connector.kafka.format.KeyLayout;
+import io.epochlog.connector.kafka.format.KeyLayoutReader;
+import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnType.Kind;
+import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+
+/** Compares records with {@link PlacementRules}. Not thread-safe. */
+public final class PlacementMatcher {
+  private static final Partitioner[] PARTITIONERS = Partitioner.values();
+
+  private final KeyLayoutReader layouts;
+  private final int[] integerKeyColumns;
+  private final int partitionCount;
+
+  /** Creates a matcher for the partition count of {@code options}. */
+  public PlacementMatcher(Schema schema, KafkaOptions options) {
+    layouts = new KeyLayoutReader(schema, options.format());
+    partitionCount = options.getPartitionCount();
+    Set<Kind> integers = EnumSet.of(Kind.INT8, Kind.INT16, Kind.INT32, Kind.INT64);
+    integerKeyColumns =
+        Arrays.stream(schema.getKeyIndexes())
+            .filter(column -> integers.contains(schema.getColumn(column).type().kind()))
+            .limit(Long.SIZE - 1)
+            .toArray();
+  }
+
+  /** Returns whether each of {@code rules} places {@code record}, which has given {@code row}. */
+  private boolean matchesAllRules(
+      PlacementRules rules, SourceRecord record, RowBatch rows, int row) {
+    if (rules.moduloMask() != 0 && (rules.moduloMask() & ~matchModulo(record, rows, row)) != 0) {
+      return false;
+    }
+    KeyLayout layout = rules.layout();
+    int mask = rules.partitionerMask();
+    return mask == 0
+        || (layout != null
+            && layouts.matchesLayout(layout, record, rows, row)
+            && matchPartitioners(mask, record) == mask);
+  }
+
+  /** Returns those of {@code rules} that place {@code record}, which has given {@code row}. */
+  PlacementRules filterRules(PlacementRules rules, SourceRecord record, RowBatch rows, int row) {
+    if (matchesAllRules(rules, record, rows, row)) {
+      return rules;
+    }
+    KeyLayout layout = rules.partitionerMask() == 0 ? null : layouts.findLayout(record, rows, row);
+    return rules.intersectWith(
+        new PlacementRules(
+            layout == null ? 0 : matchPartitioners(rules.partitionerMask(), record),
+            layout,
+            matchModulo(record, rows, row)));
+  }
+
+  private int matchPartitioners(int candidateMask, SourceRecord record) {
+    int start = record.getKeyStart();
+    byte[] key = Arrays.copyOfRange(record.getData(), start, start + record.getKeyLength());
+    int mask = 0;
+    for (int index = 0; index < PARTITIONERS.length; index++) {
+      if ((candidateMask & (1 << index)) != 0
+          && PARTITIONERS[index].selectPartition(key, partitionCount) == record.getPartition()) {
+        mask |= 1 << index;
+      }
+    }
+    return mask;
+  }
+
+  private long matchModulo(SourceRecord record, RowBatch rows, int row) {
+    long mask = 0;
+    for (int index = 0; index < integerKeyColumns.length; index++) {
+      long value = rows.getColumn(integerKeyColumns[index]).getLong(row);
+      mask |= Math.floorMod(value, partitionCount) == record.getPartition() ? 1L << index : 0;
+    }
+    return mask;
+  }
+}
