@@ -185,6 +185,10 @@ public final class JobUpdateParser {
   private void compareSource(SourceEntry source, SourceState state, SourceUpdate resolved) {
     job.setSource(
         source.createSpec(resolved.options(), job, state.options().getValuesByKey().keySet()));
+    if (!stored.getSpec().getSource().getChecksKeyPlacement()) {
+      // The saved rows are unchecked, so the sinks go on checking.
+      job.getSourceBuilder().clearChecksKeyPlacement();
+    }
     boolean changed = compareOptions("source.", state.options().toSpec(), resolved.options());
     Path baseDirectory = resolved.options().getBaseDirectory();
     if (!baseDirectory.equals(state.options().getBaseDirectory())) {

@@ -7,6 +7,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
@@ -80,6 +81,10 @@ record SourceEntry(ConnectorSection section, SourceFactory factory) {
         options, Sets.union(acceptedKeys, Sets.union(SourceFactory.COMMON_KEYS, Set.of("type"))));
     return SourceSpec.newBuilder()
         .setConnector(options.toSpec())
+        // A worker of an earlier release does not check.
+        .setChecksKeyPlacement(
+            source.checksKeyPlacement()
+                && section.getOptions().getFeatureLevel().isAtLeast(FeatureLevel.V0_4))
         .setRowsPerSecond(source.isSelfPaced() ? 0 : section.parseRowRate())
         .build();
   }

@@ -103,8 +103,7 @@ public record StoredJob(JobRecord record) {
 
   private Set<InputRequirement> collectRequirements(
       ConnectorRegistry connectors, List<SinkSpec> sinks) {
-    return JobSources.collectRequirements(
-        connectors, Schemas.fromMessage(getSpec().getSchema()), sinks);
+    return JobSources.collectRequirements(connectors, getSpec(), sinks);
   }
 
   /** Returns the update of {@code job skip}. */

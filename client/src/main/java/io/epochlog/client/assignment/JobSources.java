@@ -3,10 +3,12 @@ package io.epochlog.client.assignment;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
@@ -15,7 +17,9 @@ import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 
 /** Creates the source of a job for what its sinks require of the input. */
 public final class JobSources {
@@ -29,7 +33,7 @@ public final class JobSources {
     return connectors
         .getSourceFactory(options.getType())
         .createSource(
-            options, schema, job.getVnodeCount(), collectRequirements(connectors, schema, sinks));
+            options, schema, job.getVnodeCount(), collectRequirements(connectors, job, sinks));
   }
 
   /** Creates the source of a worker's writer, at the feature level of {@code assignment}. */
@@ -43,42 +47,45 @@ public final class JobSources {
   /** Converts a stored split to the form that connectors get. */
   public static Split createSplit(SplitState state) {
     return new Split(
-        state.getSplitId(), VnodeRanges.fromMessage(state.getVnodes()), state.getOffset());
+        state.getSplitId(),
+        VnodeRanges.fromMessage(state.getVnodes()),
+        state.getOffset(),
+        state.getVnodeOffset());
   }
 
   /** Returns the union of the requirements of {@code sinks}. */
   public static Set<InputRequirement> collectRequirements(
-      ConnectorRegistry connectors, Schema schema, List<SinkSpec> sinks) {
+      ConnectorRegistry connectors, JobSpec job, List<SinkSpec> sinks) {
     Set<InputRequirement> requirements = EnumSet.noneOf(InputRequirement.class);
     for (SinkSpec sink : sinks) {
       if (sink.getInputRequirementsCount() == 0) {
-        requirements.addAll(deriveRequirements(connectors, schema, sink));
+        requirements.addAll(
+            querySink(connectors, job, sink, Sink::getInputRequirements)
+                .orElse(Set.of(InputRequirement.EVERY_RECORD)));
       }
       for (String name : sink.getInputRequirementsList()) {
         requirements.add(InputRequirement.valueOf(name));
       }
-      if (sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name())
-          && (sink.getShardCount() > 1 || sink.getCoordinated())) {
+      if (KeyOrderChecks.requiresFixedVnodes(sink)) {
         requirements.add(InputRequirement.FIXED_SPLIT_PER_KEY);
       }
-      if (!new ConnectorOptions(sink.getConnector()).getList("version_column").isEmpty()) {
+      if (KeyOrderChecks.hasVersionColumn(sink)) {
         requirements.add(InputRequirement.HIGHEST_VERSION_PER_KEY);
       }
     }
     return requirements;
   }
 
-  private static Set<InputRequirement> deriveRequirements(
-      ConnectorRegistry connectors, Schema schema, SinkSpec sink) {
+  private static <T> Optional<T> querySink(
+      ConnectorRegistry connectors, JobSpec job, SinkSpec sink, Function<Sink, T> query) {
     ConnectorOptions options = connectors.createOptions(sink.getConnector());
+    Schema schema = Schemas.fromMessage(job.getSchema());
     try {
-      return connectors
-          .getSinkFactory(options.getType())
-          .createSink(options, schema)
-          .getInputRequirements();
+      return Optional.of(
+          query.apply(connectors.getSinkFactory(options.getType()).createSink(options, schema)));
     } catch (RuntimeException | LinkageError failure) {
-      // The sink's sink tasks report this failure. A sink that is down must not stop the source.
-      return Set.of(InputRequirement.EVERY_RECORD);
+      // The sink's tasks report this failure. A sink that is down must not stop the source.
+      return Optional.empty();
     }
   }
 }

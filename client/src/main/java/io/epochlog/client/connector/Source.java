@@ -61,6 +61,15 @@ public interface Source {
     return false;
   }
 
+  /**
+   * Returns, without I/O, whether a source with these options and the requirement {@link
+   * InputRequirement#KEY_ORDER} never appends rows of one key from two splits, except across an
+   * order barrier. Otherwise each {@link KeyOrderCheckingSink} checks that itself.
+   */
+  default boolean checksKeyPlacement() {
+    return false;
+  }
+
   /** Returns whether the source itself enforces the option {@code rows_per_second}. */
   default boolean isSelfPaced() {
     return false;

@@ -9,6 +9,8 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +80,11 @@ class PluginDefaultsTest {
     SinkSpec stored = SinkSpec.newBuilder().setConnector(createOptions().toSpec()).build();
     ConnectorRegistry connectors = new ConnectorRegistry(List.of(), List.of(plugin));
 
-    assertThat(JobSources.collectRequirements(connectors, SCHEMA, List.of(stored)))
+    assertThat(
+            JobSources.collectRequirements(
+                connectors,
+                JobSpec.newBuilder().setSchema(Schemas.toMessage(SCHEMA)).build(),
+                List.of(stored)))
         .containsExactly(InputRequirement.KEY_ORDER, InputRequirement.EVERY_RECORD);
   }
 

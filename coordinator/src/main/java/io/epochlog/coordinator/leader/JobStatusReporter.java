@@ -9,10 +9,13 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedCollection;
 
@@ -148,6 +151,7 @@ final class JobStatusReporter {
             .setLagMs(log.getBacklogRows(sink) == 0 ? 0 : computeLagMillis(truncatedEpoch))
             .setCommittedRowsPerSecond(entry.committedRows().getRatePerSecond());
     entry.readers().describeSinkTasks(status);
+    describeKeyOrderCheck(sink.getSpec(), status);
     double netRowsPerSecond = status.getCommittedRowsPerSecond() - job.getSavedRowsPerSecond();
     if (status.getBacklogRows() > 0
         && netRowsPerSecond > 0
@@ -160,6 +164,15 @@ final class JobStatusReporter {
       status.setConnector(sink.getSpec().getConnector());
     }
     return status.build();
+  }
+
+  private void describeKeyOrderCheck(SinkSpec sink, SinkStatus.Builder status) {
+    status.setKeyOrderCheck(
+        KeyOrderChecks.selectCheck(log.getSpec(), sink).name().toLowerCase(Locale.ROOT));
+    if (status.getBacklogRows() > 0 && !status.getState().equals("paused")) {
+      KeyOrderChecks.findHoldReason(log.getSpec(), sink, term.getState().getFeatureLevel())
+          .ifPresent(reason -> status.setState("stopped").setLastError(reason));
+    }
   }
 
   /** Past the end of the history, the age of the oldest waiting blob stands in for the epoch's. */

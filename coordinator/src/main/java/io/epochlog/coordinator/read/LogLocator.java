@@ -13,8 +13,10 @@ import io.epochlog.coordinator.state.blob.LogBlobs;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
@@ -100,17 +102,18 @@ public final class LogLocator {
     // change may
     // have fenced them meanwhile.
     return polls.answerPoll(
-        OrderBarriers.getLastReadableEpoch(log, getSink(poll)) > poll.getAfterEpoch(),
+        getLastReadableEpoch(getSink(poll)) > poll.getAfterEpoch(),
         () -> {
           SinkState state = getSink(poll);
           List<PlannedSinkTask> sinkTasks = sink.listPollingSinkTasks(poll);
-          long lastReadableEpoch = OrderBarriers.getLastReadableEpoch(log, state);
+          long lastReadableEpoch = getLastReadableEpoch(state);
           PollLogResponse.Builder response =
               locateBlobs(
                       Lists.transform(sinkTasks, PlannedSinkTask::vnodes),
                       new Epoch(poll.getAfterEpoch()),
                       Math.max(poll.getAfterEpoch(), lastReadableEpoch))
                   .setLastReadableEpoch(lastReadableEpoch)
+                  .addAllOrderBarrierEpochs(OrderBarriers.listBarriers(log))
                   .setMinSequenceSum(OrderBarriers.computeMinSequenceSum(log, state));
           sinkTasks.forEach(
               sinkTask ->
@@ -118,6 +121,14 @@ public final class LogLocator {
                       sinkTask.vnodes().start(), sinkTask.generation()));
           return response.build();
         });
+  }
+
+  /** A worker of an earlier release would deliver a held sink's rows unchecked. */
+  private long getLastReadableEpoch(SinkState sink) {
+    FeatureLevel level = term.getState().getFeatureLevel();
+    return KeyOrderChecks.findHoldReason(log.getSpec(), sink.getSpec(), level).isPresent()
+        ? 0
+        : OrderBarriers.getLastReadableEpoch(log, sink);
   }
 
   private SinkState getSink(PollLogRequest poll) {

@@ -129,6 +129,7 @@ final class SinkTaskSession {
         .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
         .setStore(sink.getClaims().getStore(getRange()))
         .addAllFormerSinks(formerSinks)
+        .setAcceptedOrderEpoch(sink.getAcceptedOrderEpoch())
         .setFeatureLevel(featureLevel.getNumber())
         .setRewound(sink.getClaims().getRewindCount() > 0)
         .build();

@@ -28,6 +28,7 @@ final class FeatureLevelUpgrade {
 
   /** A source or a sink keeps the level at which it was created, so each is created again. */
   private void upgradeLog(LogState log) {
+    OrderBarriers.prepareChecks(log);
     if (log.getSpec().hasSource()) {
       log.getWriters().endGeneration();
     }

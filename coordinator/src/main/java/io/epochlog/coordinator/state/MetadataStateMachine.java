@@ -26,6 +26,7 @@ import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.job.JobChanges;
 import io.epochlog.coordinator.state.job.JobCommands;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -183,6 +184,15 @@ public final class MetadataStateMachine {
       case BODY_NOT_SET ->
           throw new IllegalStateException(
               "a log entry has a command of a later release; upgrade this coordinator");
+    }
+    boolean changesSinks =
+        command.hasSubmitJob()
+            || command.hasChangeJob()
+            || command.hasAddSink()
+            || command.hasUpdateSink()
+            || command.hasRemoveSink();
+    if (changesSinks && state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+      state.getLogs().forEach(OrderBarriers::prepareChecks);
     }
   }
 

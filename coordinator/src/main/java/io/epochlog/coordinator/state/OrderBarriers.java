@@ -1,18 +1,21 @@
 package io.epochlog.coordinator.state;
 
 import static io.epochlog.coordinator.state.Refusals.require;
+import static io.epochlog.rpc.KeyOrderChecks.requiresFixedVnodes;
 
 import com.google.common.collect.Iterables;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Keeps the order of a key that the source moves to another split. An order barrier is an epoch
@@ -20,7 +23,6 @@ import java.util.List;
  * vnodes have committed it.
  */
 public final class OrderBarriers {
-  private static final String KEY_ORDER = "KEY_ORDER";
 
   /** See {@code SourceFactory.ORDER_BARRIER_KEY}. */
   private static final String BARRIER_OPTION = "order_barrier_offsets";
@@ -29,10 +31,16 @@ public final class OrderBarriers {
 
   /** Returns the last epoch that the sink tasks of {@code sink} may read now. */
   public static long getLastReadableEpoch(LogState log, SinkState sink) {
-    List<Long> barriers = log.getSpec().getOrderBarrierEpochsList();
+    // Where the vnode offsets begin, a key changes its vnode within its split, which concerns every
+    // sink.
+    List<Long> barriers =
+        waitsAtBarriers(sink.getSpec())
+            ? log.getSpec().getOrderBarrierEpochsList()
+            : List.of(log.getSpec().getVnodeOffsetEpoch());
     long headEpoch = log.getCommittedEpoch().value();
     if (barriers.isEmpty()
-        || !waitsAtBarriers(sink.getSpec())
+        || barriers.getLast() == 0
+        || sink.getSpec().getCoordinated()
         || ignoresBarriers(log, sink.getSpec())) {
       return headEpoch;
     }
@@ -121,8 +129,39 @@ public final class OrderBarriers {
     log.reopenInput();
   }
 
-  private static void appendBarrier(LogState log, JobSpec.Builder spec) {
+  /** Returns the barriers of {@code log}, from the last one before its retained rows. */
+  public static List<Long> listBarriers(LogState log) {
+    JobSpec spec = log.getSpec();
+    return Stream.concat(
+            Stream.of(spec.getReleasedBarrierEpoch()), spec.getOrderBarrierEpochsList().stream())
+        .filter(epoch -> epoch > 0)
+        .toList();
+  }
+
+  /**
+   * Starts to record what the sinks' checks of key order need. From feature level 0.4 on, it
+   * follows each change of a job's sinks.
+   */
+  @StateMachineOnly
+  public static void prepareChecks(LogState log) {
+    if (!log.getSpec().hasReleasedBarrierEpoch()
+        && log.getSinks().stream()
+            .map(SinkState::getSpec)
+            .anyMatch(sink -> waitsAtBarriers(sink) || KeyOrderChecks.hasVersionColumn(sink))) {
+      log.setSpec(log.getSpec().toBuilder().setReleasedBarrierEpoch(0).build());
+    }
+    VnodeOffsets.enableIfNeeded(log);
+  }
+
+  static void appendBarrier(LogState log, JobSpec.Builder spec) {
     long releasedEpoch = log.getReleasedEpoch(log.getAllVnodes()).value();
+    if (spec.hasReleasedBarrierEpoch()) {
+      // The rows before the new barrier still follow the dropped one.
+      spec.getOrderBarrierEpochsList().stream()
+          .filter(epoch -> epoch <= releasedEpoch)
+          .max(Long::compare)
+          .ifPresent(spec::setReleasedBarrierEpoch);
+    }
     List<Long> retained =
         spec.getOrderBarrierEpochsList().stream().filter(epoch -> epoch > releasedEpoch).toList();
     spec.clearOrderBarrierEpochs()
@@ -159,8 +198,8 @@ public final class OrderBarriers {
 
   /** A sink that was stored without its requirements may require key order. */
   private static boolean waitsAtBarriers(SinkSpec sink) {
-    List<String> requirements = sink.getInputRequirementsList();
-    return !sink.getCoordinated() && (requirements.isEmpty() || requirements.contains(KEY_ORDER));
+    return !sink.getCoordinated()
+        && (sink.getInputRequirementsCount() == 0 || KeyOrderChecks.requiresKeyOrder(sink));
   }
 
   /**
@@ -169,11 +208,5 @@ public final class OrderBarriers {
    */
   private static boolean ignoresBarriers(LogState log, SinkSpec sink) {
     return !log.getSpec().hasSource() && requiresFixedVnodes(sink);
-  }
-
-  /** A moved key would be in two shards, or twice in one unordered coordinated commit. */
-  private static boolean requiresFixedVnodes(SinkSpec sink) {
-    return sink.getInputRequirementsList().contains(KEY_ORDER)
-        && (sink.getShardCount() > 1 || sink.getCoordinated());
   }
 }

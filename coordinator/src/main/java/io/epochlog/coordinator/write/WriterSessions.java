@@ -6,6 +6,7 @@ import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.VnodeOffsets;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
@@ -56,7 +57,7 @@ final class WriterSessions {
     for (SplitState split : log.getSplits().getSplits()) {
       requireNonNull(assignmentsByStart.floorEntry(split.getVnodes().getStart()))
           .getValue()
-          .addSplits(split);
+          .addSplits(VnodeOffsets.addOffset(log, split));
       unfinishedSplitCount++;
     }
     for (WriterAssignment.Builder assignment : assignmentsByStart.values()) {

@@ -21,6 +21,8 @@ public final class KeyHasher {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long SECOND_SEED = 0x243F6A8885A308D3L;
+
   private final int[] columnIndexes;
 
   /** Creates a hasher for batches of {@code schema}. */
@@ -39,7 +41,16 @@ public final class KeyHasher {
 
   /** Returns the 64-bit hash of the key of {@code row}. */
   public long computeHash(RowBatch rows, int row) {
-    long hash = 0;
+    return hashKey(0, rows, row);
+  }
+
+  /** Returns the hash from another seed, which extends {@link #computeHash} to 128 bits. */
+  public long computeSecondHash(RowBatch rows, int row) {
+    return hashKey(SECOND_SEED, rows, row);
+  }
+
+  private long hashKey(long seed, RowBatch rows, int row) {
+    long hash = seed;
     for (int columnIndex : columnIndexes) {
       hash = hashValue(hash, rows.getColumn(columnIndex), row);
     }

@@ -142,20 +142,21 @@ final class TaskSink {
   SinkConnection createConnection() {
     Generation generation = new Generation(sinkTask.id().getGeneration());
     JobSpec job = sinkTask.assignment().getJob();
-    return getSink()
-        .createConnection(
-            new SinkClaim(
-                LogId.parse(sinkTask.id().getLogId()),
-                SinkId.parse(sinkTask.getSinkId()),
-                generation,
-                sinkTask.assignment().getShardIndex(),
-                sinkTask.vnodes(),
-                listFormerSinks(),
-                job.getInitialColumnCount() == 0
-                    ? 0
-                    : job.getSchema().getColumnsCount() - job.getInitialColumnCount(),
-                sinkTask.assignment().getRewound(),
-                createOwnershipContext()));
+    return KeyOrderConnector.createConnection(
+        getSink(),
+        sinkTask,
+        new SinkClaim(
+            LogId.parse(sinkTask.id().getLogId()),
+            SinkId.parse(sinkTask.getSinkId()),
+            generation,
+            sinkTask.assignment().getShardIndex(),
+            sinkTask.vnodes(),
+            listFormerSinks(),
+            job.getInitialColumnCount() == 0
+                ? 0
+                : job.getSchema().getColumnsCount() - job.getInitialColumnCount(),
+            sinkTask.assignment().getRewound(),
+            createOwnershipContext()));
   }
 
   private Optional<OwnershipContext> createOwnershipContext() {

@@ -2,6 +2,7 @@ package io.epochlog.worker.source;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
@@ -10,7 +11,6 @@ import io.epochlog.client.writer.ActorWriter;
 import io.epochlog.client.writer.InvalidRowException;
 import io.epochlog.client.writer.SplitOffset;
 import io.epochlog.core.row.InvalidValueException;
-import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.SplitState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,15 +78,7 @@ final class SourceActor {
     this.resources = resources;
     this.writer = writer;
     this.splitIndexes = states.stream().mapToInt(SplitState::getSplitIndex).toArray();
-    this.splits =
-        new ArrayList<>(
-            Lists.transform(
-                states,
-                state ->
-                    new Split(
-                        state.getSplitId(),
-                        VnodeRanges.fromMessage(state.getVnodes()),
-                        state.getOffset())));
+    this.splits = new ArrayList<>(Lists.transform(states, JobSources::createSplit));
     this.reportedOffsets = new ArrayList<>(Lists.transform(splits, Split::offset));
     this.unfinishedSplitCount = splits.size();
   }

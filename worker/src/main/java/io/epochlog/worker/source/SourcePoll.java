@@ -98,7 +98,7 @@ final class SourcePoll {
       updated.add(
           offset == null || offset.equals(split.offset())
               ? split
-              : new Split(split.id(), split.vnodes(), offset));
+              : new Split(split.id(), split.vnodes(), offset, split.vnodeOffset()));
     }
     return updated;
   }

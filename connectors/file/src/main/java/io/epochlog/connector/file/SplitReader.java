@@ -307,7 +307,10 @@ final class SplitReader {
           return Outcome.STOPPED;
         }
         switch (result) {
-          case ROW -> row.endRow(Operation.INSERT, split.vnodes());
+          case ROW -> {
+            row.endRow(Operation.INSERT, split.vnodes());
+            split.shiftVnodes(output, output.getRowCount() - 1);
+          }
           case BLANK -> blankCount++;
           case END_OF_FILE -> {
             finished = changes.checkComplete(/* mayEndInRecord= */ false);

@@ -43,6 +43,11 @@ public final class GeneratorSource implements Source {
   }
 
   @Override
+  public boolean checksKeyPlacement() {
+    return isPartitionedByKey();
+  }
+
+  @Override
   public boolean isSelfPaced() {
     return true;
   }

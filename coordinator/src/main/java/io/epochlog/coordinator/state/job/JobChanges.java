@@ -226,7 +226,13 @@ public final class JobChanges {
       OrderBarriers.addBarrier(log, spec, update.getSinksList());
     }
     update.getAddedColumnsList().forEach(column -> spec.getSchemaBuilder().addColumns(column));
+    boolean changesCheck =
+        spec.getSource().getChecksKeyPlacement()
+            != log.getSpec().getSource().getChecksKeyPlacement();
     jobs.updateJob(log, spec, update.getSettings());
+    if (changesCheck) {
+      log.getSinks().forEach(sink -> sink.getReaders().endGeneration());
+    }
     if (changesInput) {
       log.getSplits().addSplits(update.getAddedSplitIdsList());
       reopenInput(log);

@@ -11,6 +11,7 @@ import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.coordinator.state.sink.SinkRemoval;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.AddSinkRequest;
 import io.epochlog.rpc.proto.ColumnMessage;
@@ -248,6 +249,12 @@ public final class JobCommands {
       checkRange("parallelism", update.getParallelism(), 1, MAX_PARALLELISM);
     }
     checkRange("rows_per_second", update.getRowsPerSecond(), 0, Long.MAX_VALUE);
+    boolean acceptsOrder =
+        update.hasAcceptedOrderEpoch() && state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
+    if (acceptsOrder) {
+      long committedEpoch = state.getJob(update.getJobName()).getCommittedEpoch().value();
+      checkRange("accepted_order_epoch", update.getAcceptedOrderEpoch(), 0, committedEpoch);
+    }
     if (update.hasSpec()) {
       checkReplacement(sink.getSpec(), update.getSpec());
       if (!update.getSpec().getConnector().equals(sink.getSpec().getConnector())) {
@@ -258,6 +265,9 @@ public final class JobCommands {
       }
     }
     sink.applyUpdate(update);
+    if (acceptsOrder) {
+      sink.acceptOrder(update.getAcceptedOrderEpoch());
+    }
   }
 
   /** The sink's progress records stay valid only under the same type and the same shards. */

@@ -5,6 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -63,9 +64,7 @@ final class RequirementHistory {
   /** See {@code InputRequirement.HIGHEST_VERSION_PER_KEY}, which no sink stores. */
   static List<String> listRequirements(SinkSpec sink) {
     List<String> names = new ArrayList<>(sink.getInputRequirementsList());
-    if (sink.getConnector().getOptionsList().stream()
-        .anyMatch(
-            option -> option.getKey().equals("version_column") && option.getValuesCount() > 0)) {
+    if (KeyOrderChecks.hasVersionColumn(sink)) {
       names.add("HIGHEST_VERSION_PER_KEY");
     }
     return names;

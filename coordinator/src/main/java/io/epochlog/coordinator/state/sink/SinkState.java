@@ -45,6 +45,7 @@ public final class SinkState {
   private TableAdoption adoption;
   private int parallelism;
   private boolean paused;
+  private long acceptedOrderEpoch;
 
   @StateMachineOnly
   public SinkState(SinkRecord stored) {
@@ -63,6 +64,7 @@ public final class SinkState {
     adoption = stored.getAdoption();
     parallelism = stored.getParallelism();
     paused = stored.getPaused();
+    acceptedOrderEpoch = stored.getAcceptedOrderEpoch();
   }
 
   @StateMachineOnly
@@ -78,6 +80,7 @@ public final class SinkState {
         .setSpec(spec)
         .setParallelism(parallelism)
         .setPaused(paused)
+        .setAcceptedOrderEpoch(acceptedOrderEpoch)
         .setGeneration(readers.getGeneration().value())
         .setPlan(readers.getPlan())
         .setTruncation(getTruncationPoints(allVnodes))
@@ -97,6 +100,7 @@ public final class SinkState {
             .setTruncation(getTruncationPoints(allVnodes))
             .addAllStartingSequences(getStartingSequences(allVnodes))
             .setRetention(retention.toRecord())
+            .setAcceptedOrderEpoch(acceptedOrderEpoch)
             .addAllInheritedSequences(getTruncated().getSequences(allVnodes));
     claims.writeToSuccessor(record);
     return record;
@@ -172,6 +176,19 @@ public final class SinkState {
 
   public boolean isPaused() {
     return paused;
+  }
+
+  public long getAcceptedOrderEpoch() {
+    return acceptedOrderEpoch;
+  }
+
+  /** Raises the accepted epoch, and restarts the sink tasks with it. */
+  @StateMachineOnly
+  public void acceptOrder(long epoch) {
+    if (epoch > acceptedOrderEpoch) {
+      acceptedOrderEpoch = epoch;
+      readers.endGeneration();
+    }
   }
 
   /** Returns the position of the truncation points. */

@@ -12,6 +12,7 @@ import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,7 @@ public final class SinkTaskClient {
   private long headEpoch = Long.MAX_VALUE;
   private long lastReadableEpoch = -1;
   private long minSequenceSum;
+  private volatile List<Long> barrierEpochs = List.of();
   private long firstTailEpoch;
   private long firstCurrentEpoch;
   private long lastPollNanos;
@@ -110,6 +112,7 @@ public final class SinkTaskClient {
                               .tailCache()
                               .recordLength(blob.getBlobId(), blob.getCommittedLength()));
               headEpoch = response.getHeadEpoch();
+              recordBarriers(response.getOrderBarrierEpochsList());
               // An earlier release does not send last_readable_epoch.
               long locatedEpoch =
                   response.getThroughEpoch() > afterEpoch ? response.getThroughEpoch() : 0;
@@ -124,6 +127,19 @@ public final class SinkTaskClient {
               lastPollNanos = context.loop().getNanoTime();
               return response;
             });
+  }
+
+  /** Responses may arrive out of order, and every change of the list adds a later barrier. */
+  private void recordBarriers(List<Long> epochs) {
+    if (!epochs.isEmpty()
+        && (barrierEpochs.isEmpty() || epochs.getLast() > barrierEpochs.getLast())) {
+      barrierEpochs = epochs;
+    }
+  }
+
+  /** Returns the order barriers around every row that a poll has located. Thread-safe. */
+  public List<Long> getBarrierEpochs() {
+    return barrierEpochs;
   }
 
   /** Returns the granted bytes, which may be fewer than requested. */

@@ -348,6 +348,7 @@ final class PartitionReader {
     try {
       int rowCount = output.getRowCount();
       handler.appendRow(partition, chunk, recordIndex, output, split.vnodes());
+      split.shiftVnodes(output, rowCount);
       return checkPlacement(chunk, output, rowCount);
     } catch (InputException e) {
       rejectedOffset = chunk.getEntry(recordIndex).offset();

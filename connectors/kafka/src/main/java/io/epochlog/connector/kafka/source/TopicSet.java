@@ -114,7 +114,7 @@ record TopicSet(List<String> names) {
         .flatMap(
             split ->
                 selectIds(List.of(split.id()), topic).stream()
-                    .map(id -> new Split(id, split.vnodes(), split.offset())))
+                    .map(id -> new Split(id, split.vnodes(), split.offset(), split.vnodeOffset())))
         .toList();
   }
 
