@@ -6,6 +6,7 @@ import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.PollTimeouts;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.EventLoop;
@@ -103,19 +104,37 @@ final class ScriptedCoordinator {
         customizeJob,
         customizeSink,
         pollTimeouts,
-        CoordinatorOptions.DEFAULTS.metadataLimitBytes());
+        CoordinatorOptions.DEFAULTS.metadataLimitBytes(),
+        FeatureLevel.LATEST);
   }
 
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob, long metadataLimitBytes) {
     this(
-        customizeJob, sink -> sink, CoordinatorOptions.DEFAULTS.pollTimeouts(), metadataLimitBytes);
+        customizeJob,
+        sink -> sink,
+        CoordinatorOptions.DEFAULTS.pollTimeouts(),
+        metadataLimitBytes,
+        FeatureLevel.LATEST);
+  }
+
+  ScriptedCoordinator(FeatureLevel level, UnaryOperator<SinkSpec.Builder> customizeSink) {
+    this(
+        job -> job,
+        customizeSink,
+        CoordinatorOptions.DEFAULTS.pollTimeouts(),
+        CoordinatorOptions.DEFAULTS.metadataLimitBytes(),
+        level);
   }
 
   private ScriptedCoordinator(
       UnaryOperator<JobSpec.Builder> customizeJob,
       UnaryOperator<SinkSpec.Builder> customizeSink,
       PollTimeouts pollTimeouts,
-      long metadataLimitBytes) {
+      long metadataLimitBytes,
+      FeatureLevel level) {
+    if (level != FeatureLevel.LATEST) {
+      log.addMemberOfEarlierRelease();
+    }
     CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
     CoordinatorOptions options =
         new CoordinatorOptions(

@@ -15,12 +15,18 @@ final class ScriptedLog implements ReplicatedLog {
   private final List<byte[]> undecidedEntries = new ArrayList<>();
   private boolean losingOutcomes;
   private boolean deposed;
+  private boolean hasEarlierRelease;
   private boolean lossAccepted;
   private long appliedIndex = 1;
   private CompletableFuture<Void> nextConfirmationDelay = CompletableFuture.completedFuture(null);
 
   ScriptedLog(InMemoryLog local) {
     this.local = local;
+  }
+
+  /** Keeps a new cluster at the oldest feature level. */
+  void addMemberOfEarlierRelease() {
+    hasEarlierRelease = true;
   }
 
   void acceptLoss() {
@@ -90,6 +96,8 @@ final class ScriptedLog implements ReplicatedLog {
 
   @Override
   public List<NodeStatus> getMemberStatuses() {
-    return local.getMemberStatuses();
+    return hasEarlierRelease
+        ? List.of(NodeStatus.newBuilder().setId("coordinator-1").build())
+        : local.getMemberStatuses();
   }
 }

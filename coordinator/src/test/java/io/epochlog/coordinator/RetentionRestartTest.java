@@ -1,0 +1,103 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.SinkTaskMessages;
+import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.RewindSinkRequest;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A restore removes a row 50 s after its commit, and a late commit applies it again. */
+class RetentionRestartTest {
+  private static final int ROW_BYTES = 100;
+
+  private ScriptedCoordinator coordinator = createCoordinator(FeatureLevel.LATEST);
+
+  @ParameterizedTest
+  @EnumSource
+  void retainsTheRowForAWholeRetentionAfterTheLateCommit(FeatureLevel level) {
+    coordinator = createCoordinator(level);
+    assertThat(claimVnodes(/* holdsRow= */ false).getStopReason()).contains("sink rewind");
+    assertThat(claimVnodes(/* holdsRow= */ true).hasAccepted()).isTrue();
+
+    assertRowIsRetainedForAMinute();
+  }
+
+  @Test
+  void keepsTheRestartThroughASnapshotAndAChangeOfLeader() throws IOException {
+    claimVnodes(/* holdsRow= */ false);
+    claimVnodes(/* holdsRow= */ true);
+
+    coordinator.restartFromSnapshot();
+
+    assertRowIsRetainedForAMinute();
+  }
+
+  @Test
+  void restartsAfterARequestedRewindThatNoContradictionPrecedes() {
+    coordinator.call(
+        Request.newBuilder()
+            .setRewindSink(
+                RewindSinkRequest.newBuilder()
+                    .setJobName("job")
+                    .setSinkName("sink")
+                    .setRewindNumber(1)));
+    coordinator.runFor(Duration.ofMillis(500));
+    assertThat(claimVnodes(/* holdsRow= */ true).hasAccepted()).isTrue();
+
+    assertRowIsRetainedForAMinute();
+  }
+
+  @Test
+  void doesNotRestartAtAClaimWithoutARestore() {
+    assertThat(claimVnodes(/* holdsRow= */ true).hasAccepted()).isTrue();
+
+    coordinator.runFor(Duration.ofSeconds(25));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isZero();
+  }
+
+  /** Returns a coordinator whose sink committed one row 50 s ago. */
+  private static ScriptedCoordinator createCoordinator(FeatureLevel level) {
+    ScriptedCoordinator created = new ScriptedCoordinator(level, sink -> sink.setMaxConnections(1));
+    assertThat(created.getState().getFeatureLevel()).isEqualTo(level);
+    created.startDelivery();
+    created.commitBlob(ROW_BYTES);
+    created.runFor(Duration.ofSeconds(50));
+    return created;
+  }
+
+  private void assertRowIsRetainedForAMinute() {
+    coordinator.runFor(Duration.ofSeconds(60));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo(ROW_BYTES);
+    coordinator.runFor(Duration.ofSeconds(15));
+    assertThat(coordinator.getJob().getRetainedBytes()).isZero();
+  }
+
+  private ClaimVerdict claimVnodes(boolean holdsRow) {
+    String nodeId =
+        coordinator.getAssignments("worker-0").getReadersCount() > 0 ? "worker-0" : "worker-1";
+    ReportSinkTaskRequest.Builder report =
+        ReportSinkTaskRequest.newBuilder()
+            .setSinkTask(
+                ScriptedCoordinator.getSinkTaskId(
+                    nodeId, coordinator.getAssignments(nodeId).getReaders(0)));
+    LogState log = coordinator.getState().getJob("job");
+    for (long sequence : log.getSaved().getSequences(log.getAllVnodes())) {
+      report.getClaimBuilder().addNextSequences(holdsRow ? sequence : 0);
+    }
+    return coordinator
+        .call(SinkTaskMessages.createReportRequest(report))
+        .getReportSinkTasks()
+        .getSinkTasks(0)
+        .getClaimVerdict();
+  }
+}
