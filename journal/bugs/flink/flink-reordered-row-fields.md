@@ -8,7 +8,7 @@
 
 **Fix.** The digest covers the description of the stream's type, which has the names, also of nested rows.
 
-**Limit.** A savepoint of an earlier release has no digest, and its serializer's snapshot has no field names, so nothing shows the change. The changelog says to restore it with the former type. `refusesReorderedFieldsForTheTypedStateOfEarlierReleases` is the expected failure.
+**Savepoints of 0.2.0.** They have no digest, and their serializer's snapshot has no field names, so nothing shows the change. At first only the changelog said to restore them with the former type. Now their held records are refused without `withUnchangedRecordType()` (`refusesReorderedFieldsForTheTypedStateOfEarlierReleases`). A state without records, or of a type without fields, needs no option.
 
 **Cost.** None.
 

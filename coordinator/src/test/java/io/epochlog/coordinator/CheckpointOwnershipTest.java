@@ -1,35 +1,19 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.CheckpointHistory;
-import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
-import io.epochlog.rpc.proto.CheckpointId;
-import io.epochlog.rpc.proto.CheckpointSender;
-import io.epochlog.rpc.proto.DescribeLogRequest;
-import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
-import io.epochlog.rpc.proto.JobStatus;
-import io.epochlog.rpc.proto.OpenWriterRequest;
-import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Several applications, or several instances of one, that write the same log. */
-class CheckpointOwnershipTest {
-  private static final long FIRST_RUN = 1;
-  private static final long SECOND_RUN = 2;
-
-  private ScriptedCoordinator coordinator =
-      new ScriptedCoordinator(job -> job.clearSource().setBacklogCapBytes(10_000));
-  private int writerCount;
-
+class CheckpointOwnershipTest extends ExternalRunFixture {
   @Test
   void otherChainCannotDiscardAPreparedCheckpoint() throws IOException {
     ExternalCheckpoint stored = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 3);
@@ -41,10 +25,10 @@ class CheckpointOwnershipTest {
     ExternalCheckpoint other = createNext(start, writer.stageCut(5));
     writer.closeWriter();
     assertRefused(() -> verifyRestore(start), "run 1, whose checkpoint for epoch 1 may be stored");
-    assertRefused(() -> prepare(other), "may be stored");
-    assertRefused(() -> commit(other), "may be stored");
+    assertRefused(() -> prepareCheckpoint(other), "may be stored");
+    assertRefused(() -> commitCheckpoint(other), "may be stored");
 
-    commit(stored);
+    commitCheckpoint(stored);
     assertRows(3, 5);
     verifyRestore(fetchStart(SECOND_RUN));
   }
@@ -55,9 +39,9 @@ class CheckpointOwnershipTest {
     ExternalCheckpoint.Builder start = fetchStart(SECOND_RUN).toBuilder();
     start.getSenderBuilder().setDiscardsPending(true);
 
-    prepare(start.build());
+    prepareCheckpoint(start.build());
 
-    commit(prepareAndClose(SECOND_RUN, fetchStart(SECOND_RUN), 5));
+    commitCheckpoint(prepareAndClose(SECOND_RUN, fetchStart(SECOND_RUN), 5));
     assertRows(5, 0);
   }
 
@@ -67,7 +51,7 @@ class CheckpointOwnershipTest {
     failed.stageCut(3);
     failed.closeWriter();
 
-    commit(prepareAndClose(SECOND_RUN, fetchStart(SECOND_RUN), 5));
+    commitCheckpoint(prepareAndClose(SECOND_RUN, fetchStart(SECOND_RUN), 5));
 
     assertRows(5, 0);
   }
@@ -77,12 +61,12 @@ class CheckpointOwnershipTest {
     ExternalCheckpoint start = fetchStart(FIRST_RUN);
     ScriptedAttempt paused = openWriter(FIRST_RUN);
     ExternalCheckpoint stale = createNext(start, paused.stageCut(1));
-    prepare(stale);
+    prepareCheckpoint(stale);
     ExternalCheckpoint stored = prepareAndClose(FIRST_RUN, start, 2);
 
-    assertRefused(() -> commit(stale), "later writers");
-    assertRefused(() -> prepare(createNext(stale, paused.stageCut(1))), "later writers");
-    commit(stored);
+    assertRefused(() -> commitCheckpoint(stale), "later writers");
+    assertRefused(() -> prepareCheckpoint(createNext(stale, paused.stageCut(1))), "later writers");
+    commitCheckpoint(stored);
 
     assertRows(2, 0);
   }
@@ -93,8 +77,8 @@ class CheckpointOwnershipTest {
     ExternalCheckpoint stored = prepareAndClose(FIRST_RUN, start, 1);
     prepareAndClose(FIRST_RUN, start, 2);
 
-    prepare(markStored(stored, FIRST_RUN));
-    commit(stored);
+    prepareCheckpoint(markStored(stored, FIRST_RUN));
+    commitCheckpoint(stored);
 
     assertRows(1, 2);
     verifyRestore(fetchStart(SECOND_RUN));
@@ -104,14 +88,14 @@ class CheckpointOwnershipTest {
   void secondRunCannotCommitTheSavepointOfARunningOne() {
     ScriptedAttempt running = openWriter(FIRST_RUN);
     ExternalCheckpoint savepoint = createNext(fetchStart(FIRST_RUN), running.stageCut(3));
-    prepare(savepoint);
+    prepareCheckpoint(savepoint);
     running.pollCredit(false);
 
-    assertRefused(() -> commit(markStored(savepoint, SECOND_RUN)), "written by run 1");
+    assertRefused(() -> commitCheckpoint(markStored(savepoint, SECOND_RUN)), "written by run 1");
     assertRows(0, 3);
 
     running.closeWriter();
-    commit(markStored(savepoint, SECOND_RUN));
+    commitCheckpoint(markStored(savepoint, SECOND_RUN));
     assertRows(3, 0);
   }
 
@@ -158,7 +142,7 @@ class CheckpointOwnershipTest {
     commitWholeOutput(SECOND_RUN, 4);
     ExternalCheckpoint output = createNext(fetchStart(FIRST_RUN), segment);
 
-    ExpectedFailure.assertFailsWith("attempt 1 were discarded", () -> commit(output));
+    ExpectedFailure.assertFailsWith("attempt 1 were discarded", () -> commitCheckpoint(output));
 
     assertRows(4, 0);
   }
@@ -166,12 +150,13 @@ class CheckpointOwnershipTest {
   @Test
   void runContinuesAfterAnotherChainAndNotAfterItsOwn() {
     ExternalCheckpoint first = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
-    commit(first);
+    commitCheckpoint(first);
     commitWholeOutput(SECOND_RUN, 4);
     assertThat(describeLog(FIRST_RUN).getMinContinuableEpoch()).isEqualTo(1);
     assertThat(describeLog(3).getMinContinuableEpoch()).isEqualTo(2);
 
-    commit(prepareAndClose(3, fetchStart(3).toBuilder().setChainId(FIRST_RUN).build(), 1));
+    commitCheckpoint(
+        prepareAndClose(3, fetchStart(3).toBuilder().setChainId(FIRST_RUN).build(), 1));
 
     assertThat(describeLog(FIRST_RUN).getMinContinuableEpoch()).isEqualTo(3);
   }
@@ -179,9 +164,9 @@ class CheckpointOwnershipTest {
   @Test
   void emptyEpochsMakeNoCheckpointOlder() {
     ExternalCheckpoint first = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
-    commit(first);
+    commitCheckpoint(first);
 
-    commit(prepareAndClose(FIRST_RUN, first, 0));
+    commitCheckpoint(prepareAndClose(FIRST_RUN, first, 0));
 
     assertThat(describeLog(SECOND_RUN).getMinContinuableEpoch()).isEqualTo(1);
   }
@@ -189,9 +174,9 @@ class CheckpointOwnershipTest {
   @Test
   void olderCheckpointCannotReplaceAnotherRunsPreparedOneThroughEmptyEpochs() {
     ExternalCheckpoint savepoint = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
-    commit(savepoint);
+    commitCheckpoint(savepoint);
     ExternalCheckpoint empty = prepareAndClose(FIRST_RUN, savepoint, 0);
-    commit(empty);
+    commitCheckpoint(empty);
 
     prepareAndClose(FIRST_RUN, empty, 5);
 
@@ -199,16 +184,44 @@ class CheckpointOwnershipTest {
     assertThat(describeLog(FIRST_RUN).getMinContinuableEpoch()).isEqualTo(1);
   }
 
-  /** The first run may as well have failed before it stored that checkpoint. */
   @Test
-  void runFromThePredecessorOfAStoredCheckpointIsRefused() {
-    ExternalCheckpoint predecessor = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
-    commit(predecessor);
-    prepareAndClose(FIRST_RUN, predecessor, 5);
+  void runFromThePredecessorOfAStoredCheckpointIsRefused() throws IOException {
+    ExternalCheckpoint predecessor = commitAndPrepareSuccessor();
+    coordinator.restartFromSnapshot();
+    coordinator.runFor(Duration.ofSeconds(1));
+    ExternalCheckpoint restored =
+        predecessor.toBuilder().setRunId(SECOND_RUN).setSender(createSender(SECOND_RUN)).build();
 
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to raise a throwable",
-        () -> assertRefused(() -> verifyRestore(markStored(predecessor, SECOND_RUN)), "stored"));
+    assertRefused(() -> verifyRestore(markStored(restored, SECOND_RUN)), "stored epoch 2 at chk-2");
+    assertRefused(() -> prepareAndClose(SECOND_RUN, restored, 1), "stored epoch 2 at chk-2");
+  }
+
+  @Test
+  void failoverAndRunThatHasCheckedTheLocationReplaceAPreparedCheckpoint() {
+    ExternalCheckpoint.Builder restored = commitAndPrepareSuccessor().toBuilder();
+    verifyRestore(markStored(restored.build(), FIRST_RUN));
+    assertThat(describeLog(SECOND_RUN).getPendingLocationsList())
+        .extracting(CheckpointLocation::getName)
+        .containsExactly("chk-2");
+
+    restored.setRunId(SECOND_RUN).setSender(createSender(SECOND_RUN).addCheckedLocations("chk-2"));
+    verifyRestore(restored.build());
+    commitCheckpoint(prepareAndClose(SECOND_RUN, restored.build(), 2));
+
+    assertRows(3, 0);
+  }
+
+  @Test
+  void storedSuccessorCanBeGivenUp() {
+    ExternalCheckpoint restored = markStored(commitAndPrepareSuccessor(), SECOND_RUN);
+
+    prepareCheckpoint(
+        restored.toBuilder()
+            .setSender(restored.getSender().toBuilder().setDiscardsPending(true))
+            .build());
+
+    verifyRestore(restored);
+    assertThat(describeLog(SECOND_RUN).getPendingLocationsList()).isEmpty();
   }
 
   @Test
@@ -217,13 +230,13 @@ class CheckpointOwnershipTest {
     ExternalCheckpoint first = createNext(fetchStart(FIRST_RUN), segment);
     ExternalCheckpoint last = first;
     for (int index = 0; index <= CheckpointHistory.CAPACITY; index++) {
-      commit(last);
+      commitCheckpoint(last);
       last = createNext(last, segment);
     }
 
-    commit(markStored(first, FIRST_RUN));
+    commitCheckpoint(markStored(first, FIRST_RUN));
 
-    assertRefused(() -> commit(first), "not in the history");
+    assertRefused(() -> commitCheckpoint(first), "not in the history");
     assertRows(1, 0);
   }
 
@@ -233,8 +246,8 @@ class CheckpointOwnershipTest {
     assertThat(getLog().getSpec().getOrderBarrierEpochsList()).isEmpty();
 
     ExternalCheckpoint second = prepareAndClose(SECOND_RUN, fetchStart(SECOND_RUN), 1);
-    commit(second);
-    commit(prepareAndClose(SECOND_RUN, second, 1));
+    commitCheckpoint(second);
+    commitCheckpoint(prepareAndClose(SECOND_RUN, second, 1));
 
     assertThat(getLog().getSpec().getOrderBarrierEpochsList()).containsExactly(1L);
   }
@@ -261,8 +274,8 @@ class CheckpointOwnershipTest {
     }
 
     assertThat(getLog().getAttempts().listAttempts()).hasSizeLessThan(10);
-    commit(stored);
-    commit(last);
+    commitCheckpoint(stored);
+    commitCheckpoint(last);
     assertRows(3, 0);
   }
 
@@ -274,8 +287,8 @@ class CheckpointOwnershipTest {
     stale.closeWriter();
 
     ExternalCheckpoint next = createNext(fetchStart(FIRST_RUN), running.stageCut(1));
-    prepare(next);
-    commit(next);
+    prepareCheckpoint(next);
+    commitCheckpoint(next);
 
     assertRows(1, 0);
   }
@@ -283,7 +296,7 @@ class CheckpointOwnershipTest {
   @Test
   void segmentsOfFailedAttemptsLeaveTheCapToTheirSuccessor() {
     ExternalCheckpoint first = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 10);
-    commit(first);
+    commitCheckpoint(first);
     ScriptedAttempt failed = openWriter(FIRST_RUN);
     failed.stageCut(90);
     failed.closeWriter();
@@ -291,95 +304,12 @@ class CheckpointOwnershipTest {
     assertThat(openWriter(FIRST_RUN).pollCredit(true)).isEqualTo(9000);
   }
 
-  private ScriptedAttempt openWriter(long runId) {
-    return new ScriptedAttempt(
-        coordinator,
-        "writer-" + ++writerCount,
-        0,
-        8,
-        OpenWriterRequest.newBuilder().setOwner("run " + runId).setPreparesCheckpoints(true));
-  }
-
-  private ExternalCheckpoint prepareAndClose(
-      long runId, ExternalCheckpoint previous, int rowCount) {
-    ScriptedAttempt writer = openWriter(runId);
-    ExternalCheckpoint next = createNext(previous, writer.stageCut(rowCount));
-    prepare(next);
-    writer.closeWriter();
-    return next;
-  }
-
-  private void commitWholeOutput(long runId, int rowCount) {
-    ScriptedAttempt writer = openWriter(runId);
-    StagedCutMessage segment = writer.stageCut(rowCount);
-    writer.closeWriter();
-    commit(createNext(fetchStart(runId), segment).toBuilder().setEndsRun(true).build());
-  }
-
-  private ExternalCheckpoint fetchStart(long runId) {
-    return ExternalCheckpoint.newBuilder()
-        .setLogId(ScriptedCoordinator.LOG_ID)
-        .setId(describeLog(runId).getHead())
-        .setChainId(runId)
-        .setRunId(runId)
-        .setMayMoveKeys(true)
-        .setSender(createSender(runId))
-        .build();
-  }
-
-  private static ExternalCheckpoint createNext(
-      ExternalCheckpoint previous, StagedCutMessage segment) {
-    return previous.toBuilder()
-        .setPreviousDigest(previous.getId().getDigest())
-        .setId(
-            CheckpointId.newBuilder()
-                .setEpoch(previous.getId().getEpoch() + 1)
-                .setDigest(Objects.hash(previous.getId(), segment)))
-        .setMayMoveKeys(previous.getSegmentsCount() == 0)
-        .clearSegments()
-        .addSegments(segment)
-        .build();
-  }
-
-  private static ExternalCheckpoint markStored(ExternalCheckpoint checkpoint, long senderRunId) {
-    return checkpoint.toBuilder().setSender(createSender(senderRunId).setIsStored(true)).build();
-  }
-
-  private static CheckpointSender.Builder createSender(long runId) {
-    return CheckpointSender.newBuilder().setOwner("run " + runId).setRunId(runId);
-  }
-
-  private DescribeLogResponse describeLog(long runId) {
-    return coordinator
-        .call(
-            Request.newBuilder()
-                .setDescribeLog(DescribeLogRequest.newBuilder().setJobName("job").setRunId(runId)))
-        .getDescribeLog();
-  }
-
-  private void prepare(ExternalCheckpoint checkpoint) {
-    coordinator.call(Request.newBuilder().setPrepareCheckpoint(checkpoint));
-  }
-
-  private void commit(ExternalCheckpoint checkpoint) {
-    coordinator.call(Request.newBuilder().setCommitCuts(checkpoint));
-  }
-
-  private void verifyRestore(ExternalCheckpoint checkpoint) {
-    coordinator.call(Request.newBuilder().setVerifyRestore(checkpoint));
-  }
-
-  private LogState getLog() {
-    return coordinator.getState().getJob("job");
-  }
-
-  private void assertRows(long savedRows, long stagedRows) {
-    assertThat(coordinator.getJob())
-        .extracting(JobStatus::getSavedRows, JobStatus::getStagedRows)
-        .containsExactly(savedRows, stagedRows);
-  }
-
-  private static void assertRefused(Runnable call, String message) {
-    assertThatThrownBy(call::run).hasMessageContaining(message);
+  private ExternalCheckpoint commitAndPrepareSuccessor() {
+    ExternalCheckpoint predecessor = prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 1);
+    commitCheckpoint(predecessor);
+    ExternalCheckpoint.Builder locating = predecessor.toBuilder();
+    locating.getSenderBuilder().addLocationsBuilder().setEpoch(2).setName("chk-2");
+    prepareAndClose(FIRST_RUN, locating.build(), 5);
+    return predecessor;
   }
 }

@@ -25,7 +25,8 @@ public final class EmbeddedJob {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path stateFile = Path.of(arguments[2]).toAbsolutePath();
     long limit = Long.parseLong(arguments[3]);
-    try (LogClient log = LogClient.connect(Path.of(arguments[0]), arguments[1])) {
+    try (LogClient log =
+        LogClient.connect(Path.of(arguments[0]), arguments[1], stateFile.toString())) {
       State state =
           Files.exists(stateFile)
               ? State.readFile(stateFile)

@@ -26,7 +26,8 @@ public final class KeyOrderChecks {
     if (!requiresKeyOrder(sink)) {
       return hasVersionColumn(sink) ? Check.VERSION : Check.NOT_NEEDED;
     }
-    boolean isPlacementChecked = job.getSource().getChecksKeyPlacement();
+    boolean isPlacementChecked =
+        job.hasSource() ? job.getSource().getChecksKeyPlacement() : !job.getHasUnprovenKeyMapping();
     return isPlacementChecked || requiresFixedVnodes(sink) ? Check.SOURCE : Check.SINK;
   }
 
@@ -54,5 +55,13 @@ public final class KeyOrderChecks {
     return sink.getConnector().getOptionsList().stream()
         .anyMatch(
             option -> option.getKey().equals("version_column") && option.getValuesCount() > 0);
+  }
+
+  /** Returns whether the option {@code mode} of {@code sink} has that value. */
+  public static boolean hasMode(SinkSpec sink, String mode) {
+    return sink.getConnector().getOptionsList().stream()
+        .filter(option -> option.getKey().equals("mode"))
+        .flatMap(option -> option.getValuesList().stream())
+        .anyMatch(value -> value.strip().equalsIgnoreCase(mode));
   }
 }

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import java.io.IOException;
@@ -80,6 +82,7 @@ public final class Checkpoint {
         message.toBuilder()
             .clearSegments()
             .clearEndsRun()
+            .clearKeyMapping()
             .setPreviousDigest(message.getId().getDigest())
             .setMayMoveKeys(message.getMayMoveKeys() && message.getSegmentsCount() == 0);
     Hasher digest = Hashing.sha256().newHasher().putLong(next.getPreviousDigest());
@@ -99,6 +102,15 @@ public final class Checkpoint {
     checkArgument(nextVnode == vnodeCount, "the cuts cover %s of %s vnodes", nextVnode, vnodeCount);
     next.getIdBuilder().setEpoch(getEpoch() + 1).setDigest(digest.hash().asLong());
     return new Checkpoint(next.build());
+  }
+
+  /**
+   * Returns the ranges of the writers, in vnode order. A fetched or initial checkpoint has none.
+   */
+  List<VnodeRange> listWriterRanges() {
+    return message.getSegmentsList().stream()
+        .map(cut -> VnodeRanges.fromMessage(cut.getVnodes()))
+        .toList();
   }
 
   @Override

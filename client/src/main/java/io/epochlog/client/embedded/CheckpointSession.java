@@ -1,14 +1,17 @@
 package io.epochlog.client.embedded;
 
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.rpc.proto.CheckpointSender;
 import io.epochlog.rpc.proto.DescribeLogRequest;
 import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.KeyMapping;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.util.Collection;
+import java.util.List;
 
 /**
  * The checkpoint calls of one run of a stream processor's job, which keeps its id through
@@ -23,9 +26,14 @@ public final class CheckpointSession {
    * @param runCommitted whether the run has committed any checkpoint
    * @param minContinuableEpoch the run may go on from {@code checkpoint} if it has restored a
    *     committed checkpoint of at least this epoch, because no later row is of its own input
+   * @param pendingLocations where other runs may have stored checkpoints that are not committed
    */
   public record Head(
-      Checkpoint checkpoint, boolean runEnded, boolean runCommitted, long minContinuableEpoch) {}
+      Checkpoint checkpoint,
+      boolean runEnded,
+      boolean runCommitted,
+      long minContinuableEpoch,
+      List<CheckpointLocation> pendingLocations) {}
 
   /** Sends a request to the leader and waits for its response. */
   interface CoordinatorCalls {
@@ -38,9 +46,25 @@ public final class CheckpointSession {
 
   CheckpointSession(
       CoordinatorCalls coordinator, DescribeLogResponse log, String owner, long runId) {
+    this(coordinator, log, CheckpointSender.newBuilder().setOwner(owner).setRunId(runId).build());
+  }
+
+  private CheckpointSession(
+      CoordinatorCalls coordinator, DescribeLogResponse log, CheckpointSender sender) {
     this.coordinator = coordinator;
     this.log = log;
-    sender = CheckpointSender.newBuilder().setOwner(owner).setRunId(runId).build();
+    this.sender = sender;
+  }
+
+  /**
+   * Returns a session that may replace the checkpoints which were prepared for {@code
+   * locationNames}, because the caller has found no newer checkpoint there than it restores.
+   */
+  public CheckpointSession withCheckedLocations(List<String> locationNames) {
+    return new CheckpointSession(
+        coordinator,
+        log,
+        sender.toBuilder().clearCheckedLocations().addAllCheckedLocations(locationNames).build());
   }
 
   /** Returns the end of the log. An order barrier follows it in the chain {@code chainId}. */
@@ -56,7 +80,8 @@ public final class CheckpointSession {
         new Checkpoint(head.toBuilder().setChainId(chainId).build()).withMovedKeys(),
         current.getRunEnded(),
         current.getRunCommitted(),
-        current.getMinContinuableEpoch());
+        current.getMinContinuableEpoch(),
+        current.getPendingLocationsList());
   }
 
   /**
@@ -65,15 +90,28 @@ public final class CheckpointSession {
    * @param endsRun whether the cuts are the whole output of a run without stored checkpoints. Only
    *     the first such checkpoint of a run is committed, and the commits of others do nothing.
    */
-  public Checkpoint createNext(Checkpoint previous, Collection<StagedCut> cuts, boolean endsRun) {
+  public Checkpoint createNext(
+      Checkpoint previous, Collection<StagedCut> cuts, KeyMapping keyMapping, boolean endsRun) {
     ExternalCheckpoint next = previous.createNext(cuts, log.getJob().getVnodeCount()).toMessage();
-    return new Checkpoint(next.toBuilder().setRunId(sender.getRunId()).setEndsRun(endsRun).build());
+    return new Checkpoint(
+        next.toBuilder()
+            .setRunId(sender.getRunId())
+            .setKeyMapping(keyMapping)
+            .setEndsRun(endsRun)
+            .build());
   }
 
-  /** Keeps other applications from discarding {@code checkpoint}. Precedes its storing. */
-  public void prepareCheckpoint(Checkpoint checkpoint) {
+  /**
+   * Keeps other applications from discarding {@code checkpoint}. Precedes its storing.
+   *
+   * @param locations of this checkpoint and of the run's earlier ones that may be stored and not
+   *     committed
+   */
+  public void prepareCheckpoint(Checkpoint checkpoint, Collection<CheckpointLocation> locations) {
     coordinator.call(
-        Request.newBuilder().setPrepareCheckpoint(createMessage(checkpoint, sender.toBuilder())));
+        Request.newBuilder()
+            .setPrepareCheckpoint(
+                createMessage(checkpoint, sender.toBuilder().addAllLocations(locations))));
   }
 
   /**
@@ -106,7 +144,7 @@ public final class CheckpointSession {
     }
   }
 
-  /** Gives up the uncommitted checkpoints of another chain than that of {@code start}. */
+  /** Gives up the uncommitted checkpoints that follow {@code start} or belong to another chain. */
   public void discardPendingCheckpoint(Checkpoint start) {
     CheckpointSender.Builder discarding =
         sender.toBuilder().setIsStored(true).setDiscardsPending(true);

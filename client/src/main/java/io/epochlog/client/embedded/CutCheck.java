@@ -2,31 +2,26 @@ package io.epochlog.client.embedded;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 
 /**
- * Checks that a writer's cut ends within no update and gives no key two vnodes. For one thread at a
- * time.
+ * Checks that a writer's cut ends within no update, and records whether its rows have the vnodes of
+ * {@link VnodeMapper}. {@link #addRows} and {@link #checkCut} are for one thread at a time.
  */
 final class CutCheck {
-  /** For all writers of a client. An application's own function from key to vnode is unknown. */
-  static final int MAX_KEY_COUNT = 1 << 20;
-
   /** Bounds the heap while no sink needs whole updates. */
   private static final int MAX_OPEN_UPDATE_COUNT = 1 << 18;
 
   private final VnodeRange vnodes;
   private final SinkRequirements requirements;
-  private final KeyVnodeTable writerKeys;
-
-  /** Shared by the writers of a client, which synchronize on it. */
-  private final KeyVnodeTable clientKeys;
-
+  private final VnodeRange allVnodes;
   private final OpenUpdates openUpdates = new OpenUpdates();
-  private final boolean refusesHashedVnodes;
+  private final boolean refusesNewRange;
+  private boolean hasHashedVnodes = true;
 
   /**
    * Creates the check of the writer of {@code vnodes}.
@@ -35,35 +30,41 @@ final class CutCheck {
    *     vnodes}
    */
   CutCheck(
-      VnodeRange vnodes,
-      VnodeRange allVnodes,
-      boolean hasNewRange,
-      SinkRequirements requirements,
-      KeyVnodeTable clientKeys) {
+      VnodeRange vnodes, VnodeRange allVnodes, boolean hasNewRange, SinkRequirements requirements) {
     this.vnodes = vnodes;
     this.requirements = requirements;
-    this.clientKeys = clientKeys;
+    this.allVnodes = allVnodes;
 
-    refusesHashedVnodes = hasNewRange && requirements.requiresKeyOrder();
-    writerKeys = new KeyVnodeTable(MAX_KEY_COUNT / allVnodes.getSize() * vnodes.getSize());
+    refusesNewRange =
+        hasNewRange && requirements.requiresKeyOrder() && !requirements.canSinksCheckKeyOrder();
   }
 
   /** Precedes a row whose vnode is its key's hash within the writer's range. */
-  void checkHashedVnode() {
+  void checkRangeIsUnchanged() {
     checkState(
-        !refusesHashedVnodes,
-        "the restored checkpoint has no writer of vnodes %s, so hashing keys into that range would give them several vnodes, and a sink would apply their rows out of order; keep the ranges, pass each key's vnode to writeRow, or, unless a sink with key order is sharded or coordinated, connect again and continue from fetchLastCheckpoint()",
+        !refusesNewRange,
+        "the restored checkpoint has no writer of vnodes %s, so hashing keys into that range would give them several vnodes, which a sink cannot follow if it is sharded or coordinated, or below feature level 0.4; keep the ranges, or pass each key's vnode to writeRow",
         vnodes);
   }
 
-  void addRows(RowBatch rows) {
-    if (requirements.requiresKeyOrder()) {
-      writerKeys.addRows(rows);
+  /** Returns whether every row so far has the vnode of {@link VnodeMapper}. */
+  boolean hasHashedVnodes() {
+    return hasHashedVnodes;
+  }
+
+  /**
+   * Adds rows whose vnodes the writer has hashed within its range, unless {@code hasCallerVnodes}.
+   */
+  void addRows(RowBatch rows, boolean hasCallerVnodes) {
+    KeyHasher hasher = new KeyHasher(rows.getSchema());
+    if (hasCallerVnodes || !vnodes.equals(allVnodes)) {
+      for (int row = 0; row < rows.getRowCount() && hasHashedVnodes; row++) {
+        hasHashedVnodes = hasher.computeVnode(rows, row, allVnodes) == rows.getVnode(row);
+      }
     }
     // Also without an upsert sink, because one may have been added since the last refresh.
     long maxKeyCount =
         requirements.requiresPairedUpdates() ? Long.MAX_VALUE : MAX_OPEN_UPDATE_COUNT;
-    KeyHasher hasher = new KeyHasher(rows.getSchema());
     for (int row = 0; row < rows.getRowCount(); row++) {
       Operation operation = rows.getOperation(row);
       if (operation == Operation.UPDATE_BEFORE || !openUpdates.isEmpty()) {
@@ -74,11 +75,10 @@ final class CutCheck {
 
   /** Throws if the rows so far must not end a cut. */
   void checkCut() {
-    synchronized (clientKeys) {
-      clientKeys.addSerialized(writerKeys.takeChanges());
-      checkState(
-          !clientKeys.hasConflict(),
-          "the writers of this client have given one key several vnodes, so a sink would apply its rows out of order; write each key to one writer and one vnode, connect again and restore the last checkpoint");
+    if (!hasHashedVnodes && requirements.requiresKeyOrder() && !requirements.recordsKeyMappings()) {
+      throw new IllegalStateException(
+          FeatureLevel.V0_4.describeRequirement(
+              "checking the key order of vnodes that are not those of LogClient.createVnodeMapper()"));
     }
     checkState(
         openUpdates.isEmpty() || !requirements.fetchRequiresPairedUpdates(),

@@ -1,5 +1,6 @@
 package io.epochlog.client.embedded;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.BlockingCalls;
@@ -12,8 +13,10 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.CheckpointId;
+import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.rpc.proto.DescribeLogRequest;
 import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.KeyMapping;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.OpenWriterResponse;
 import io.epochlog.rpc.proto.Request;
@@ -46,6 +49,9 @@ public final class LogClient implements AutoCloseable {
   /** Long enough for a restart of the coordinators. */
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final KeyMapping HASHED_VNODES =
+      KeyMapping.newBuilder().setFunctions(ByteString.copyFrom(new byte[] {1})).build();
+
   private final NodeRuntime runtime;
   private final ClusterConfig cluster;
   private final Duration timeout;
@@ -59,10 +65,16 @@ public final class LogClient implements AutoCloseable {
   /** The chain that starts at {@link #fetchLastCheckpoint}. */
   private final long newChainId;
 
-  private final KeyVnodeTable writtenKeys = new KeyVnodeTable(CutCheck.MAX_KEY_COUNT);
+  private final String storeId;
   private volatile List<VnodeRange> restoredRanges = List.of();
 
-  private LogClient(NodeRuntime runtime, ClusterConfig cluster, String jobName, Duration timeout) {
+  private LogClient(
+      NodeRuntime runtime,
+      ClusterConfig cluster,
+      String jobName,
+      Duration timeout,
+      String storeId) {
+    this.storeId = storeId;
     this.runtime = runtime;
     this.cluster = cluster;
     this.timeout = timeout;
@@ -84,20 +96,43 @@ public final class LogClient implements AutoCloseable {
             () ->
                 sinkRequirements.scheduleRefresh(
                     endpoint.getLoop(), () -> coordinator.call(describeLog, timeout)));
-    checkpoints = createSession(WriterOptions.DEFAULT.owner(), 0);
+    checkpoints =
+        createSession(WriterOptions.DEFAULT.owner(), 0).withCheckedLocations(List.of(storeId));
     newChainId = runtime.createRandom().nextLong();
   }
 
-  /** Connects with the cluster's {@code writer.yaml} and {@link #DEFAULT_TIMEOUT}. */
-  public static LogClient connect(Path configFile, String jobName) {
-    return connect(ClusterConfig.readFile(configFile), jobName, DEFAULT_TIMEOUT);
+  /**
+   * Connects with the cluster's {@code writer.yaml} and {@link #DEFAULT_TIMEOUT}.
+   *
+   * @param storeId names where the application stores its checkpoints, such as a file's URI, and is
+   *     the same after each restart. A client with another id cannot replace a checkpoint that this
+   *     one has created and not committed.
+   */
+  public static LogClient connect(Path configFile, String jobName, String storeId) {
+    return connect(ClusterConfig.readFile(configFile), jobName, DEFAULT_TIMEOUT, storeId);
   }
 
-  /** Connects a client whose calls to the coordinator each last at most {@code timeout}. */
+  /**
+   * Connects without a store id, so any client that restores the preceding checkpoint counts as a
+   * restart.
+   */
+  public static LogClient connect(Path configFile, String jobName) {
+    return connect(configFile, jobName, "");
+  }
+
+  /** Like {@link #connect(Path, String)}, with a timeout for each call to the coordinator. */
   public static LogClient connect(ClusterConfig cluster, String jobName, Duration timeout) {
+    return connect(cluster, jobName, timeout, "");
+  }
+
+  /**
+   * Like {@link #connect(Path, String, String)}, with a timeout for each call to the coordinator.
+   */
+  public static LogClient connect(
+      ClusterConfig cluster, String jobName, Duration timeout, String storeId) {
     NodeRuntime runtime = new NettyRuntime(cluster);
     try {
-      return new LogClient(runtime, cluster, jobName, timeout);
+      return new LogClient(runtime, cluster, jobName, timeout, storeId);
     } catch (RuntimeException failure) {
       runtime.close();
       throw failure;
@@ -117,6 +152,11 @@ public final class LogClient implements AutoCloseable {
   /** Returns all vnodes of the log, which {@link VnodeRange#getPart} divides among writers. */
   public VnodeRange getVnodes() {
     return new VnodeRange(0, log.getJob().getVnodeCount());
+  }
+
+  /** Returns the library's function from a key to its vnode, for one thread at a time. */
+  public VnodeMapper createVnodeMapper() {
+    return new VnodeMapper(schema, getVnodes());
   }
 
   /** Returns the checkpoint of the empty log, for an application that has stored none. */
@@ -200,8 +240,7 @@ public final class LogClient implements AutoCloseable {
               vnodes,
               getVnodes(),
               !restoredRanges.isEmpty() && !restoredRanges.contains(vnodes),
-              sinkRequirements,
-              writtenKeys));
+              sinkRequirements));
     } catch (RuntimeException failure) {
       writerEndpoint.close();
       throw failure;
@@ -216,8 +255,20 @@ public final class LogClient implements AutoCloseable {
    * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
    */
   public Checkpoint createCheckpoint(Checkpoint previous, Collection<StagedCut> cuts) {
-    Checkpoint next = checkpoints.createNext(previous, cuts, /* endsRun= */ false);
-    checkpoints.prepareCheckpoint(next);
+    boolean hasHashedVnodes = cuts.stream().allMatch(cut -> cut.message.getHasHashedVnodes());
+    Checkpoint next =
+        checkpoints.createNext(
+            previous,
+            cuts,
+            hasHashedVnodes ? HASHED_VNODES : KeyMapping.getDefaultInstance(),
+            /* endsRun= */ false);
+    if (!hasHashedVnodes && !next.listWriterRanges().equals(previous.listWriterRanges())) {
+      // A key that is hashed within its writer's range has another vnode now.
+      next = new Checkpoint(next.toMessage().toBuilder().setMayMoveKeys(true).build());
+    }
+    CheckpointLocation location =
+        CheckpointLocation.newBuilder().setEpoch(next.getEpoch()).setName(storeId).build();
+    checkpoints.prepareCheckpoint(next, storeId.isEmpty() ? List.of() : List.of(location));
     return next;
   }
 
@@ -235,10 +286,7 @@ public final class LogClient implements AutoCloseable {
    */
   public void verifyCheckpoint(Checkpoint checkpoint) {
     checkpoints.verifyCheckpoint(checkpoint);
-    restoredRanges =
-        checkpoint.toMessage().getSegmentsList().stream()
-            .map(cut -> VnodeRanges.fromMessage(cut.getVnodes()))
-            .toList();
+    restoredRanges = checkpoint.listWriterRanges();
   }
 
   /**

@@ -79,6 +79,7 @@ public final class LogWriter implements AutoCloseable {
 
   private CompletableFuture<?> encoding = CompletableFuture.completedFuture(true);
   private int nextMeasuredRowCount;
+  private boolean hasCallerVnodes;
 
   private boolean closed;
 
@@ -138,7 +139,7 @@ public final class LogWriter implements AutoCloseable {
    */
   public void writeRow(Operation operation, Consumer<RowBuilder> columns)
       throws InterruptedException {
-    cutCheck.checkHashedVnode();
+    cutCheck.checkRangeIsUnchanged();
     RowBuilder row = beginRow();
     columns.accept(row);
     row.endRow(operation, vnodes);
@@ -146,8 +147,8 @@ public final class LogWriter implements AutoCloseable {
   }
 
   /**
-   * Like {@link #writeRow(Operation, Consumer)}, for an application that maps keys to vnodes
-   * itself.
+   * Like {@link #writeRow(Operation, Consumer)}, with a vnode from {@link VnodeMapper} or from the
+   * application's own function.
    */
   public void writeRow(Operation operation, int vnode, Consumer<RowBuilder> columns)
       throws InterruptedException {
@@ -161,7 +162,7 @@ public final class LogWriter implements AutoCloseable {
   public <T> void writeRow(
       Operation operation, int vnode, T record, BiConsumer<T, RowBuilder> columns)
       throws InterruptedException {
-    checkVnode(vnode);
+    acceptCallerVnode(vnode);
     RowBuilder row = beginRow();
     columns.accept(record, row);
     row.endRow(operation, vnode);
@@ -177,7 +178,7 @@ public final class LogWriter implements AutoCloseable {
       return;
     }
     for (int row = 0; row < batch.getRowCount(); row++) {
-      checkVnode(batch.getVnode(row));
+      acceptCallerVnode(batch.getVnode(row));
     }
     waitForAdmission();
     flushGroup();
@@ -189,8 +190,7 @@ public final class LogWriter implements AutoCloseable {
    * Blocks until all rows so far are on three replicas and recorded. The cap does not delay it.
    *
    * @throws IllegalStateException if the rows end within an update and the job has an upsert sink;
-   *     the writer then keeps its rows and remains usable. Also if a key has several vnodes and a
-   *     sink needs key order.
+   *     the writer then keeps its rows and remains usable.
    */
   public StagedCut stageCut() throws InterruptedException {
     PendingCut pending = beginStaging();
@@ -216,6 +216,7 @@ public final class LogWriter implements AutoCloseable {
                 .setWriter(writer.getWriterId())
                 .setVnodes(VnodeRanges.toMessage(vnodes))
                 .setSegmentNumber(segmentNumber)
+                .setHasHashedVnodes(!options.callerChecksRows() && cutCheck.hasHashedVnodes())
                 .build()),
         staging);
   }
@@ -248,7 +249,8 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
-  private void checkVnode(int vnode) {
+  private void acceptCallerVnode(int vnode) {
+    hasCallerVnodes = true;
     if (!vnodes.contains(vnode)) {
       throw new IllegalArgumentException("vnode " + vnode + " is outside the writer's " + vnodes);
     }
@@ -294,17 +296,18 @@ public final class LogWriter implements AutoCloseable {
     encoding.join();
     checkFailure();
     RowBatch fullRows = rows;
-    executor.execute(() -> observeBatch(fullRows));
+    boolean mayHaveCallerVnodes = hasCallerVnodes;
+    executor.execute(() -> observeBatch(fullRows, mayHaveCallerVnodes));
     encoding = writer.writeRows(fullRows, executor).exceptionally(this::recordEncodingFailure);
     rows = previousRows;
     previousRows = fullRows;
     rows.clear();
   }
 
-  private void observeBatch(RowBatch batch) {
+  private void observeBatch(RowBatch batch, boolean mayHaveCallerVnodes) {
     try {
       if (!options.callerChecksRows()) {
-        cutCheck.addRows(batch);
+        cutCheck.addRows(batch, mayHaveCallerVnodes);
       }
       options.batchObserver().accept(batch);
     } catch (RuntimeException cause) {

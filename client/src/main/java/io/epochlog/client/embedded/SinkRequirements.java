@@ -1,5 +1,6 @@
 package io.epochlog.client.embedded;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.Response;
@@ -29,6 +30,15 @@ public final class SinkRequirements {
   /** Returns whether a sink's table is right only if all rows of a key are in one vnode. */
   public boolean requiresKeyOrder() {
     return log.getRequiresKeyOrder();
+  }
+
+  /** Returns whether every sink that needs key order stops at a key with two vnodes. */
+  public boolean canSinksCheckKeyOrder() {
+    return recordsKeyMappings() && !log.getRequiresFixedVnodes();
+  }
+
+  boolean recordsKeyMappings() {
+    return FeatureLevel.fromNumber(log.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4);
   }
 
   /** Returns whether a sink deletes the key of an {@code UPDATE_BEFORE} that ends its commit. */

@@ -3,6 +3,7 @@ package io.epochlog.client.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -26,13 +27,13 @@ class CutCheckTest {
   private static final VnodeRange ALL_VNODES = new VnodeRange(0, 8);
   private static final DescribeLogResponse WITH_UPSERT_SINK =
       DescribeLogResponse.newBuilder()
+          .setFeatureLevel(FeatureLevel.V0_4.getNumber())
           .setRequiresKeyOrder(true)
           .setRequiresPairedUpdates(true)
           .build();
 
   private SinkRequirements requirements =
       new SinkRequirements(WITH_UPSERT_SINK, () -> WITH_UPSERT_SINK);
-  private final KeyVnodeTable clientKeys = new KeyVnodeTable(CutCheck.MAX_KEY_COUNT);
   private Checkpoint last = new Checkpoint("log", CheckpointId.getDefaultInstance());
   private final List<Writer> writers = new ArrayList<>();
   private int attemptCount;
@@ -89,15 +90,49 @@ class CutCheckTest {
   }
 
   @Test
-  void keysOfASoleWriterConflictWithThoseOfItsSuccessors() throws IOException {
-    openWriters(1);
-    writeRow(Operation.INSERT, 1);
-    createCheckpoint();
+  void oneRowOutsideItsHashedVnodeEndsTheProof() {
+    CutCheck check = new CutCheck(ALL_VNODES, ALL_VNODES, false, requirements);
+    VnodeMapper mapper = new VnodeMapper(SCHEMA, ALL_VNODES);
+    int vnode = mapper.computeVnode(row -> row.setLong(0, 1));
 
+    check.addRows(createRow(Operation.INSERT, 1, vnode), /* hasCallerVnodes= */ true);
+    assertThat(check.hasHashedVnodes()).isTrue();
+    check.addRows(createRow(Operation.INSERT, 1, vnode ^ 1), /* hasCallerVnodes= */ true);
+    check.addRows(createRow(Operation.INSERT, 1, vnode), /* hasCallerVnodes= */ true);
+
+    assertThat(check.hasHashedVnodes()).isFalse();
+  }
+
+  @Test
+  void ownMappingIsRefusedUntilTheSinksCanCheckIt() {
+    DescribeLogResponse log = WITH_UPSERT_SINK.toBuilder().clearFeatureLevel().build();
+    requirements = new SinkRequirements(log, () -> log);
     openWriters(2);
-    writeRow(Operation.INSERT, 1);
 
-    assertThatThrownBy(this::createCheckpoint).hasMessageContaining("several vnodes");
+    writeRow(Operation.INSERT, 0);
+    writeRow(Operation.INSERT, 2);
+
+    assertThatThrownBy(this::stageCuts).hasMessageContaining("finalize-upgrade");
+  }
+
+  @Test
+  void hashingIntoANewRangeIsRefusedOnlyUnderShards() {
+    DescribeLogResponse log = WITH_UPSERT_SINK.toBuilder().setRequiresFixedVnodes(true).build();
+    VnodeRange vnodes = ALL_VNODES.getPart(0, 2);
+    new CutCheck(vnodes, ALL_VNODES, /* hasNewRange= */ true, requirements).checkRangeIsUnchanged();
+
+    CutCheck sharded =
+        new CutCheck(
+            vnodes, ALL_VNODES, /* hasNewRange= */ true, new SinkRequirements(log, () -> log));
+
+    assertThatThrownBy(sharded::checkRangeIsUnchanged)
+        .hasMessageContaining("pass each key's vnode");
+  }
+
+  private static RowBatch createRow(Operation operation, long key, int vnode) {
+    RowBatch rows = new RowBatch(SCHEMA);
+    rows.beginRow().setLong(0, key).endRow(operation, vnode);
+    return rows;
   }
 
   private void openWriters(int writerCount) {
@@ -132,13 +167,11 @@ class CutCheckTest {
 
     Writer(VnodeRange vnodes) {
       this.vnodes = vnodes;
-      check = new CutCheck(vnodes, ALL_VNODES, false, requirements, clientKeys);
+      check = new CutCheck(vnodes, ALL_VNODES, false, requirements);
     }
 
     void writeRow(Operation operation, long key) {
-      RowBatch rows = new RowBatch(SCHEMA);
-      rows.beginRow().setLong(0, key).endRow(operation, vnodes.start());
-      check.addRows(rows);
+      check.addRows(createRow(operation, key, vnodes.start()), /* hasCallerVnodes= */ true);
     }
 
     StagedCut stageCut() {

@@ -258,7 +258,7 @@ public final class Leader {
               () -> {
                 new ExternalLog(
                         cluster.getJob(request.getVerifyRestore().getLogId()).getLog(),
-                        term.getState().getBlobs())
+                        term.getState())
                     .verifyRestore(request.getVerifyRestore());
                 return createEmptyResponse();
               });
@@ -372,7 +372,7 @@ public final class Leader {
 
   private DescribeLogResponse.Builder describeLog(DescribeLogRequest request) {
     ClusterState state = term.getState();
-    return new ExternalLog(state.getJob(request.getJobName()), state.getBlobs())
+    return new ExternalLog(state.getJob(request.getJobName()), state)
         .describeLog(request.getRunId()).toBuilder()
             .setFeatureLevel(state.getFeatureLevel().getNumber());
   }

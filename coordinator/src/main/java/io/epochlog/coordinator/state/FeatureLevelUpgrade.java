@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.core.feature.FeatureLevel;
 
 /** Applies the command that raises the feature level. The leader has validated it. */
@@ -31,6 +32,8 @@ final class FeatureLevelUpgrade {
     OrderBarriers.prepareChecks(log);
     if (log.getSpec().hasSource()) {
       log.getWriters().endGeneration();
+    } else {
+      new ExternalLog(log, state).exemptEarlierKeyMapping();
     }
     log.getSinks().forEach(sink -> sink.getReaders().endGeneration());
   }

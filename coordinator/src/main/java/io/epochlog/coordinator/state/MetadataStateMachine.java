@@ -309,7 +309,7 @@ public final class MetadataStateMachine {
   }
 
   private ExternalLog getExternalLog(String logId) {
-    return new ExternalLog(getLog(logId), state.getBlobs());
+    return new ExternalLog(getLog(logId), state);
   }
 
   private LogState getLog(String logId) {

@@ -34,7 +34,7 @@ public final class OrderBarriers {
     // Where the vnode offsets begin, a key changes its vnode within its split, which concerns every
     // sink.
     List<Long> barriers =
-        waitsAtBarriers(sink.getSpec())
+        waitsAtBarriers(sink.getSpec()) || keepsLatestExternalValues(log, sink.getSpec())
             ? log.getSpec().getOrderBarrierEpochsList()
             : List.of(log.getSpec().getVnodeOffsetEpoch());
     long headEpoch = log.getCommittedEpoch().value();
@@ -173,6 +173,7 @@ public final class OrderBarriers {
   @StateMachineOnly
   public static void checkStart(LogState log, TruncationPoints start, SinkSpec sink) {
     if (ignoresBarriers(log, sink)) {
+      log.getChains().getKeyMappings().checkFixedVnodes(log, start, sink);
       return;
     }
     for (long epoch : log.getSpec().getOrderBarrierEpochsList()) {
@@ -208,5 +209,12 @@ public final class OrderBarriers {
    */
   private static boolean ignoresBarriers(LogState log, SinkSpec sink) {
     return !log.getSpec().hasSource() && requiresFixedVnodes(sink);
+  }
+
+  /**
+   * Mode increment needs no key order, but keeps the latest value of a column that it does not sum.
+   */
+  private static boolean keepsLatestExternalValues(LogState log, SinkSpec sink) {
+    return !log.getSpec().hasSource() && KeyOrderChecks.hasMode(sink, "increment");
   }
 }

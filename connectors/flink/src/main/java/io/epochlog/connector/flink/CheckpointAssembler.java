@@ -4,9 +4,14 @@ import com.google.common.collect.Iterables;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.CheckpointSession;
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.SinkRequirements;
 import io.epochlog.client.embedded.StagedCut;
+import io.epochlog.rpc.proto.CheckpointLocation;
+import io.epochlog.rpc.proto.KeyMapping;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.state.ListState;
@@ -61,9 +66,13 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private transient KeyOrderCheck keyOrderCheck;
   private transient List<String> keyColumnNames;
   private transient Checkpoint lastCheckpoint;
-  private transient long preparedEpoch;
+  private transient long startEpoch;
   private transient int keyGroupCount;
   private transient long lastBarrierId;
+  private transient boolean hasUnrecordedKeys;
+
+  /** The Flink checkpoints that are not known to be aborted or subsumed. */
+  private transient NavigableMap<Long, CheckpointLocation> locationsByCheckpointId;
 
   CheckpointAssembler(LogAddress address, long graphToken, Set<SinkFlag> flags) {
     this.graphToken = graphToken;
@@ -85,6 +94,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         store.getListState(new ListStateDescriptor<>("key-group-count", IntSerializer.INSTANCE));
     keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
     cutCollector = new CutCollector();
+    locationsByCheckpointId = new TreeMap<>();
     keyOrderState =
         store.getListState(
             new ListStateDescriptor<>("key-order", BytePrimitiveArraySerializer.INSTANCE));
@@ -103,7 +113,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
     Checkpoint restored = Iterables.getFirst(checkpointState.get(), null);
     lastCheckpoint = run.callAsOwner(() -> verifyStart(restored));
-    preparedEpoch = lastCheckpoint.getEpoch();
+    startEpoch = lastCheckpoint.getEpoch();
   }
 
   @Override
@@ -126,6 +136,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
       }
       keyGroupCount = next.keyGroupCount();
       keyOrderCheck.addReport(next.keyReport());
+      hasUnrecordedKeys |= next.hasUnrecordedKeys();
       verifyKeyOrder();
       cutCollector.addCut(message.getCheckpointIdOrEOI(), next.cut());
     }
@@ -166,12 +177,29 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         options.getCheckpointType() instanceof SavepointType savepoint && savepoint.isSynchronous();
     if (!stopsJob && !isCheckpointingEnabled()) {
       snapshot.setOperatorStateRawFuture(new FutureTask<>(CheckpointAssembler::declineSavepoint));
-    } else if (lastCheckpoint.getEpoch() > preparedEpoch) {
+    } else if (lastCheckpoint.getEpoch() > startEpoch) {
+      CheckpointLocation.Builder location =
+          CheckpointLocation.newBuilder().setEpoch(lastCheckpoint.getEpoch());
+      MetadataFiles.findLocation(
+              getContainingTask().getEnvironment(), checkpointId, options, streams)
+          .ifPresent(
+              name -> locationsByCheckpointId.put(checkpointId, location.setName(name).build()));
       // A refusal fails the task before Flink stores the checkpoint, and the restart decides.
-      session.prepareCheckpoint(lastCheckpoint);
-      preparedEpoch = lastCheckpoint.getEpoch();
+      session.prepareCheckpoint(lastCheckpoint, locationsByCheckpointId.values());
     }
     return snapshot;
+  }
+
+  @Override
+  public void notifyCheckpointComplete(long checkpointId) throws Exception {
+    super.notifyCheckpointComplete(checkpointId);
+    locationsByCheckpointId.headMap(checkpointId).clear();
+  }
+
+  @Override
+  public void notifyCheckpointAborted(long checkpointId) throws Exception {
+    super.notifyCheckpointAborted(checkpointId);
+    locationsByCheckpointId.remove(checkpointId);
   }
 
   private boolean isCheckpointingEnabled() {
@@ -188,7 +216,10 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   }
 
   private void verifyKeyOrder() {
-    if (keyOrderCheck.isProven()) {
+    SinkRequirements sinks = lease.getClient().getSinkRequirements();
+    if (keyOrderCheck.isProven()
+        || (!keyOrderCheck.hasConflict() && !sinks.requiresKeyOrder())
+        || (keyOrderCheck.hasTooManyKeys() && sinks.canSinksCheckKeyOrder())) {
       return;
     }
     String finding =
@@ -211,6 +242,14 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
     Checkpoint start =
         restored == null ? selectFirstStart(head) : selectRestoredStart(head, restored);
+    // Another submission may have ended before Flink completed the checkpoints that it had
+    // prepared.
+    session =
+        session.withCheckedLocations(
+            head.pendingLocations().stream()
+                .map(CheckpointLocation::getName)
+                .filter(MetadataFiles::isAbsent)
+                .toList());
     if (flags.contains(SinkFlag.DISCARD_PENDING_CHECKPOINT)) {
       session.discardPendingCheckpoint(start);
     }
@@ -255,7 +294,14 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   @SuppressWarnings("deprecation") // Flink 1.20 has no other constructor of CommittableSummary.
   private void emitCheckpoint(long checkpointId, List<StagedCut> cuts, boolean endsRun) {
     if (!cuts.isEmpty()) {
-      lastCheckpoint = session.createNext(lastCheckpoint, cuts, endsRun);
+      KeyMapping.Builder keyMapping =
+          flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR)
+              ? KeyMapping.newBuilder().setIsTrusted(true)
+              : keyOrderCheck.describeMapping(hasUnrecordedKeys);
+      hasUnrecordedKeys = false;
+      lastCheckpoint =
+          session.createNext(
+              lastCheckpoint, cuts, keyMapping.setKeyGroupCount(keyGroupCount).build(), endsRun);
       output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0, 0)));
       output.collect(
           new StreamRecord<>(new CommittableWithLineage<>(lastCheckpoint, checkpointId, 0)));

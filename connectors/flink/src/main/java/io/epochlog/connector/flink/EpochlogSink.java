@@ -149,8 +149,8 @@ public final class EpochlogSink<T>
   /**
    * Returns a sink that does not check its key selector, and discards the state of that check. Use
    * it for a correct selector that the check cannot prove, or to restore with a corrected one. It
-   * is off by default, because a wrong selector reorders rows
-   * (journal/decisions/flink-changelogs.md).
+   * is off by default, because sinks must then check the key order themselves, which is slower, and
+   * a sharded sink cannot (journal/decisions/flink-changelogs.md).
    */
   public EpochlogSink<T> withUncheckedKeySelector() {
     return withFlag(SinkFlag.UNCHECKED_KEY_SELECTOR);

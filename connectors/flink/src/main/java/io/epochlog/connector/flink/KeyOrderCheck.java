@@ -2,9 +2,10 @@ package io.epochlog.connector.flink;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import io.epochlog.client.embedded.KeyVnodeTable;
+import com.google.protobuf.ByteString;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.KeyMapping;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -38,14 +39,19 @@ final class KeyOrderCheck {
   }
 
   void addRows(RowBatch rows, KeyPartitioning partitioning) {
+    compareFormulas(rows, partitioning);
+    if (keys.isComplete()) {
+      keys.addRows(rows);
+      discardRedundantKeys();
+    }
+  }
+
+  /** Like {@link #addRows}, but records no key, and so adds no state. */
+  void compareFormulas(RowBatch rows, KeyPartitioning partitioning) {
     for (int index = rejectedFormulas.nextClearBit(0);
         index < formulas.size();
         index = rejectedFormulas.nextClearBit(index + 1)) {
       rejectedFormulas.set(index, !matchesRows(formulas.get(index), rows, partitioning));
-    }
-    if (keys.isComplete()) {
-      keys.addRows(rows);
-      discardRedundantKeys();
     }
   }
 
@@ -77,6 +83,26 @@ final class KeyOrderCheck {
 
   boolean isProven() {
     return !keys.hasConflict() && (hasFormula() || keys.isComplete());
+  }
+
+  /**
+   * Returns whether the table is incomplete because of its limit, which shows no wrong selector.
+   */
+  boolean hasTooManyKeys() {
+    return !keys.hasConflict() && !keys.isComplete() && keys.getKeyCount() == MAX_KEY_COUNT;
+  }
+
+  /**
+   * Returns the evidence for a checkpoint, which may have rows that only formulas were compared
+   * with.
+   */
+  KeyMapping.Builder describeMapping(boolean hasUnrecordedKeys) {
+    BitSet matching = new BitSet();
+    matching.set(0, formulas.size());
+    matching.andNot(rejectedFormulas);
+    return KeyMapping.newBuilder()
+        .setFunctions(ByteString.copyFrom(matching.toByteArray()))
+        .setHasComparedKeys(keys.isComplete() && !hasUnrecordedKeys);
   }
 
   private boolean hasFormula() {

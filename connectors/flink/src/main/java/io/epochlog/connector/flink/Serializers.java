@@ -30,6 +30,7 @@ final class Serializers {
         Ints.toByteArray(cut.keyGroupCount()),
         Ints.toByteArray(cut.keyReport().length),
         cut.keyReport(),
+        new byte[] {(byte) (cut.hasUnrecordedKeys() ? 1 : 0)},
         cut.cut().toBytes());
   }
 
@@ -39,10 +40,12 @@ final class Serializers {
     int keyGroupCount = input.getInt();
     byte[] keyReport = new byte[input.getInt()];
     input.get(keyReport);
+    boolean hasUnrecordedKeys = input.get() != 0;
     return new WriterCut(
         StagedCut.fromBytes(Arrays.copyOfRange(bytes, input.position(), bytes.length)),
         keyGroupCount,
-        keyReport);
+        keyReport,
+        hasUnrecordedKeys);
   }
 
   private record Versioned<T>(

@@ -41,7 +41,13 @@ final class StagingGate extends AbstractStreamOperator<CommittableMessage<Writer
       lastStaging = message.getCommittable().staging();
       output.collect(
           element.replace(
-              message.map(cut -> new WriterCut(cut.cut(), cut.keyGroupCount(), cut.keyReport()))));
+              message.map(
+                  cut ->
+                      new WriterCut(
+                          cut.cut(),
+                          cut.keyGroupCount(),
+                          cut.keyReport(),
+                          cut.hasUnrecordedKeys()))));
     } else {
       output.collect(element);
     }

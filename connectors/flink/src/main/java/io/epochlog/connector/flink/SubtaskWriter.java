@@ -60,6 +60,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   /** The rows that precede the attempt, or null once {@link #writer} has them. */
   private @Nullable RowBatch earlyRows;
 
+  private volatile boolean hasUnrecordedKeys;
   private boolean inputEnded;
 
   /** Takes ownership of {@code log}. */
@@ -142,12 +143,15 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
     if (inputEnded) {
       pending.staging().thenRunAsync(open::close, lifecycleThread);
     }
-    return List.of(
+    WriterCut cut =
         new WriterCut(
             pending.cut(),
             partitioning.getKeyGroupCount(),
             keyOrderCheck.takeReport(),
-            pending.staging()));
+            hasUnrecordedKeys || !requiresKeyOrder(),
+            pending.staging());
+    hasUnrecordedKeys = false;
+    return List.of(cut);
   }
 
   @Override
@@ -172,9 +176,17 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
 
   /** Runs on the encoder's thread, except for the last batch of a cut. */
   private void checkKeys(RowBatch rows) {
-    if (checksKeySelector && log.getClient().getSinkRequirements().requiresKeyOrder()) {
+    if (checksKeySelector && requiresKeyOrder()) {
       keyOrderCheck.addRows(rows, partitioning);
+    } else if (checksKeySelector) {
+      // A sink that is added later may read these rows.
+      keyOrderCheck.compareFormulas(rows, partitioning);
+      hasUnrecordedKeys = true;
     }
+  }
+
+  private boolean requiresKeyOrder() {
+    return log.getClient().getSinkRequirements().requiresKeyOrder();
   }
 
   /** Returns the writer, which has all rows so far. */

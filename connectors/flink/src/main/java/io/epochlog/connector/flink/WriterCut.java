@@ -9,10 +9,16 @@ import java.util.concurrent.Future;
  * drops {@code staging} must keep the checkpoint from completing before it has succeeded.
  *
  * @param keyReport the result of {@link KeyOrderCheck#takeReport}
+ * @param hasUnrecordedKeys whether the report may lack keys, because no sink needed key order
  */
-public record WriterCut(StagedCut cut, int keyGroupCount, byte[] keyReport, Future<?> staging) {
+public record WriterCut(
+    StagedCut cut,
+    int keyGroupCount,
+    byte[] keyReport,
+    boolean hasUnrecordedKeys,
+    Future<?> staging) {
   /** Creates a cut that nobody has to wait for. */
-  WriterCut(StagedCut cut, int keyGroupCount, byte[] keyReport) {
-    this(cut, keyGroupCount, keyReport, CompletableFuture.completedFuture(cut));
+  WriterCut(StagedCut cut, int keyGroupCount, byte[] keyReport, boolean hasUnrecordedKeys) {
+    this(cut, keyGroupCount, keyReport, hasUnrecordedKeys, CompletableFuture.completedFuture(cut));
   }
 }

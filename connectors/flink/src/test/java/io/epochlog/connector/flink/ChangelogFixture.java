@@ -74,13 +74,18 @@ abstract class ChangelogFixture {
   }
 
   /** Serializes each cut, as writers in other processes would. */
-  static Checkpoint commitCuts(LogClient log, Checkpoint previous, LogWriter... writers)
+  static List<StagedCut> stageCuts(List<LogWriter> writers)
       throws IOException, InterruptedException {
     List<StagedCut> cuts = new ArrayList<>();
     for (LogWriter writer : writers) {
       cuts.add(StagedCut.fromBytes(writer.stageCut().toBytes()));
     }
-    Checkpoint checkpoint = log.createCheckpoint(previous, cuts);
+    return cuts;
+  }
+
+  static Checkpoint commitCuts(LogClient log, Checkpoint previous, LogWriter... writers)
+      throws IOException, InterruptedException {
+    Checkpoint checkpoint = log.createCheckpoint(previous, stageCuts(List.of(writers)));
     log.commitCheckpoint(checkpoint);
     return checkpoint;
   }
@@ -93,6 +98,21 @@ abstract class ChangelogFixture {
         new KeyedTables(
             postgres, fixture.getDirectory(), "seed_%d_job_%d".formatted(seed, ++jobCount), modes);
     jobName = fixture.submitJob("1GiB", tables.formatJobSections(seed));
+  }
+
+  void submitShardedJob() throws IOException {
+    jobName =
+        fixture.submitJob(
+            "1GiB",
+            """
+            schema: {key: [id], columns: [{name: id, type: int64}, {name: version, type: int64}]}
+            sinks: [{name: local, type: sqlite, path: [%1$s-0.db, %1$s-1.db], table: latest, mode: upsert}]
+            """
+                .formatted(fixture.getNextJobName()));
+  }
+
+  boolean hasUnprovenKeyMapping() {
+    return fixture.getJob(jobName).getSpec().getHasUnprovenKeyMapping();
   }
 
   EpochlogSink<long[]> createSink(KeySelector<long[], Long> keySelector) {

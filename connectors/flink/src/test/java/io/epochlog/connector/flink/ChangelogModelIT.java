@@ -122,6 +122,7 @@ class ChangelogModelIT extends ChangelogFixture {
         .get();
 
     assertThat(FAILING_INDEXES).isEmpty();
+    assertThat(hasUnprovenKeyMapping()).isFalse();
     assertTablesMatchModel();
   }
 }

@@ -10,6 +10,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.KeyMapping;
 import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -72,6 +73,7 @@ class KeyOrderCheckTest {
     assertThat(restored.isProven()).isTrue();
     restored.addReport(createReport(1, id -> "another value"));
     assertThat(restored.isProven()).isFalse();
+    assertThat(restored.hasTooManyKeys()).isFalse();
   }
 
   @Test
@@ -82,6 +84,11 @@ class KeyOrderCheckTest {
 
       assertThat(assembler.hasConflict()).isFalse();
       assertThat(assembler.isProven()).isEqualTo(excessCount == 0);
+      assertThat(assembler.hasTooManyKeys()).isEqualTo(excessCount == 1);
+      assertThat(assembler.describeMapping(/* hasUnrecordedKeys= */ false).getHasComparedKeys())
+          .isEqualTo(excessCount == 0);
+      assertThat(assembler.describeMapping(/* hasUnrecordedKeys= */ true).build())
+          .isEqualTo(KeyMapping.getDefaultInstance());
     }
   }
 

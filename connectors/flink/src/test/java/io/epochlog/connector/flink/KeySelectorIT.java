@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.util.function.SerializableFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,5 +88,30 @@ class KeySelectorIT extends ChangelogFixture {
         .getJobExecutionResult()
         .get();
     assertTablesMatchModel();
+  }
+
+  @Test
+  void newRunCannotChangeTheSelectorUnderShards() throws Exception {
+    configuration.removeKey("execution.checkpointing.interval");
+    submitShardedJob();
+    writeSequence(100, createStatelessSink(id -> id));
+
+    assertThatThrownBy(() -> writeSequence(100, createStatelessSink(id -> id.toString())))
+        .hasStackTraceContaining("keep the former maximum parallelism and key selector");
+    configuration.setString("execution.checkpointing.interval", "100ms");
+    assertThatThrownBy(() -> writeSequence(100, createStatelessSink(id -> id.toString())))
+        .hasStackTraceContaining("keep the former maximum parallelism and key selector");
+
+    writeSequence(100, createStatelessSink(id -> id));
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(200);
+  }
+
+  private EpochlogSink<Long> createStatelessSink(SerializableFunction<Long, Object> selectKey) {
+    return new EpochlogSink<Long>(
+            fixture.getConfigFile(),
+            jobName,
+            (KeySelector<Long, Integer>) id -> selectKey.apply(id).hashCode(),
+            (id, row) -> row.setLong(0, id))
+        .withStartWithoutState();
   }
 }

@@ -7,9 +7,12 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
@@ -25,9 +28,11 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -108,11 +113,7 @@ class OwnershipIT {
 
   @Test
   void startWithoutStateIsRefusedUntilThePendingCheckpointIsGivenUp() throws Exception {
-    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
-        LogWriter writer = log.openWriter()) {
-      writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1).setLong(1, -1));
-      log.createCheckpoint(log.getInitialCheckpoint(), List.of(writer.stageCut()));
-    }
+    createFirstCheckpoint("");
 
     assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
         .rootCause()
@@ -140,6 +141,102 @@ class OwnershipIT {
     } finally {
       first.cancel().get();
     }
+  }
+
+  @Test
+  @Tag("oldest-flink")
+  void predecessorOfAStoredSavepointIsRefusedWithItsPath() throws Exception {
+    fixture.retainCheckpoints(configuration, jobName);
+    List<String> savepoints = takeTwoUncommittedSavepoints();
+
+    assertThatThrownBy(() -> runFromSavepoint(savepoints.get(0), createSink()))
+        .rootCause()
+        .hasMessageContaining(savepoints.get(1) + "/_metadata");
+    runFromSavepoint(savepoints.get(1), createSink());
+
+    fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  @Test
+  @Tag("oldest-flink")
+  void predecessorOfASavepointWithoutMetadataNeedsNoOption() throws Exception {
+    fixture.retainCheckpoints(configuration, jobName);
+    List<String> savepoints = takeTwoUncommittedSavepoints();
+    FileUtils.deleteDirectory(Path.of(URI.create(savepoints.get(1))).toFile());
+
+    runFromSavepoint(savepoints.get(0), createSink());
+
+    fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  /** With the checkpoint storage of the job manager, no task learns the path of a savepoint. */
+  @Test
+  void predecessorOfASavepointAtAnUnknownPathIsRefusedUntilThatIsGivenUp() throws Exception {
+    String predecessor = takeTwoUncommittedSavepoints().get(0);
+
+    assertThatThrownBy(() -> runFromSavepoint(predecessor, createSink()))
+        .rootCause()
+        .hasMessageContaining("withDiscardPendingCheckpoint()");
+    runFromSavepoint(predecessor, createSink().withDiscardPendingCheckpoint());
+
+    fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  @Test
+  void embeddedApplicationWithAnotherStoreCannotReplaceACheckpoint() throws Exception {
+    createFirstCheckpoint("first store");
+
+    assertThatThrownBy(() -> createFirstCheckpoint("second store"))
+        .hasMessageContaining("at first store");
+    assertThatThrownBy(() -> createFirstCheckpoint("")).hasMessageContaining("at first store");
+    createFirstCheckpoint("first store");
+  }
+
+  /** The same requests come from one application that fails before it stores the checkpoint. */
+  @Test
+  void embeddedApplicationsWithoutStoreIdsCannotReplaceEachOthersCheckpoint() throws Exception {
+    createFirstCheckpoint("");
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> createFirstCheckpoint("")).hasMessageContaining("stored"));
+  }
+
+  private void createFirstCheckpoint(String storeId) throws InterruptedException {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName, storeId)) {
+      log.restoreCheckpoint(log.getInitialCheckpoint());
+      try (LogWriter writer = log.openWriter()) {
+        writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1).setLong(1, -1));
+        log.createCheckpoint(log.getInitialCheckpoint(), List.of(writer.stageCut()));
+      }
+    }
+  }
+
+  /** Flink sends no completion notice for a savepoint that does not stop the job. */
+  private List<String> takeTwoUncommittedSavepoints() throws Exception {
+    configuration.setString("execution.checkpointing.interval", "1000h");
+    configuration.setString("execution.checkpointing.min-pause", "1000h");
+    JobClient job = startJob(20_000, 100, createSink());
+    String directory = fixture.getDirectory().toUri().toString();
+    List<String> savepoints = new ArrayList<>();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(
+            () -> {
+              savepoints.add(job.triggerSavepoint(directory, SavepointFormatType.CANONICAL).get());
+              return savepoints.size() == 2;
+            });
+    job.cancel().get();
+    fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
+    configuration.removeKey("execution.checkpointing.min-pause");
+    configuration.setString("execution.checkpointing.interval", "100ms");
+    return savepoints;
+  }
+
+  private void runFromSavepoint(String savepoint, EpochlogSink<long[]> sink) throws Exception {
+    configuration.setString("execution.state-recovery.path", savepoint);
+    startJob(20_000, 100_000, sink).getJobExecutionResult().get();
   }
 
   private EpochlogSink<long[]> createSink() {

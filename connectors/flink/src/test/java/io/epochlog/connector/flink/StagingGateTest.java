@@ -91,6 +91,7 @@ class StagingGateTest {
             new StagedCut(StagedCutMessage.getDefaultInstance()),
             1,
             new byte[0],
+            /* hasUnrecordedKeys= */ false,
             CompletableFuture.failedFuture(new IOException("injected fault"))),
         checkpointId,
         0);

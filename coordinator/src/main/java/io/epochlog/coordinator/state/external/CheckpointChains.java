@@ -3,9 +3,12 @@ package io.epochlog.coordinator.state.external;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.proto.ChainsRecord;
+import io.epochlog.coordinator.proto.KeyMappingRecord;
 import io.epochlog.coordinator.proto.PreparedCheckpoints;
 import io.epochlog.coordinator.proto.RunRecord;
 import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.rpc.proto.CheckpointLocation;
+import io.epochlog.rpc.proto.CheckpointSender;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import java.util.ArrayList;
@@ -20,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An engine prepares a checkpoint before it stores it. Until its epoch is committed, no other
  * chain may prepare or commit. Within one chain, the candidate of the latest writers wins, so that
- * an instance that resumes after a pause cannot commit in its successor's stead.
+ * an instance that resumes after a pause cannot commit in its successor's stead. Another run may
+ * replace a candidate only if it has checked that the candidate's location does not hold it.
  */
 public final class CheckpointChains {
   private static final int MAX_RUN_COUNT = 1000;
@@ -31,15 +35,71 @@ public final class CheckpointChains {
   /** In the order of their last commits. */
   private final SequencedMap<Long, RunRecord> runsById = new LinkedHashMap<>();
 
+  private final KeyMappings keyMappings;
+
   @StateMachineOnly
   public CheckpointChains(ChainsRecord stored) {
     prepared = new ArrayList<>(stored.getPreparedList());
+    keyMappings = new KeyMappings(stored.getKeyMappings());
     stored.getRunsList().forEach(run -> runsById.put(run.getRunId(), run));
   }
 
   @StateMachineOnly
   public ChainsRecord toRecord() {
-    return ChainsRecord.newBuilder().addAllPrepared(prepared).addAllRuns(runsById.values()).build();
+    ChainsRecord.Builder record =
+        ChainsRecord.newBuilder().addAllPrepared(prepared).addAllRuns(runsById.values());
+    KeyMappingRecord mappings = keyMappings.toRecord();
+    // Below feature level 0.4 the record has no new field.
+    return (mappings.getSerializedSize() == 0 ? record : record.setKeyMappings(mappings)).build();
+  }
+
+  public KeyMappings getKeyMappings() {
+    return keyMappings;
+  }
+
+  /**
+   * Returns where other runs may have stored uncommitted checkpoints. Run 0 is any embedded
+   * application.
+   */
+  List<CheckpointLocation> listPendingLocations(long runId) {
+    return prepared.stream()
+        .filter(entry -> runId == 0 || entry.getRunId() != runId)
+        .flatMap(
+            entry ->
+                entry.getLocationsList().stream()
+                    .filter(location -> location.getEpoch() >= entry.getFirstEpoch())
+                    .map(
+                        location ->
+                            location.toBuilder()
+                                .setEpoch(Math.min(location.getEpoch(), entry.getLastEpoch()))
+                                .build()))
+        .toList();
+  }
+
+  /**
+   * Refuses a sender that continues after {@code epoch} while another run may have stored a later
+   * one.
+   */
+  void checkNoStoredSuccessor(CheckpointSender sender, long epoch, String jobName) {
+    if (sender.getDiscardsPending()) {
+      return;
+    }
+    for (CheckpointLocation location : listPendingLocations(sender.getRunId()).reversed()) {
+      require(
+          location.getEpoch() <= epoch
+              || sender.getCheckedLocationsList().contains(location.getName()),
+          ErrorCode.ALREADY_EXISTS,
+          "this run continues job %s after epoch %d, but another may have stored epoch %d at %s and has not committed it; restore that checkpoint. If it is lost, give up its rows with withDiscardPendingCheckpoint() in Flink, or LogClient.discardPendingCheckpoint",
+          jobName,
+          epoch,
+          location.getEpoch(),
+          location.getName());
+    }
+  }
+
+  /** Lets any run replace the prepared checkpoints. */
+  void discardLocations() {
+    prepared.replaceAll(entry -> entry.toBuilder().clearLocations().build());
   }
 
   /** Refuses {@code checkpoint} while another chain has a prepared one. */
@@ -69,13 +129,18 @@ public final class CheckpointChains {
   }
 
   /** Adds an uncommitted checkpoint, and removes the candidates that contradict it. */
-  void recordPrepared(ExternalCheckpoint checkpoint) {
+  void recordPrepared(ExternalCheckpoint checkpoint, List<CheckpointLocation> locations) {
     long epoch = checkpoint.getId().getEpoch();
     List<Long> attempts = listAttempts(checkpoint);
     discardOtherChain(checkpoint);
     prepared.removeIf(entry -> isReplacedBy(checkpoint, entry));
     PreparedCheckpoints candidate = findPrepared(epoch);
     if (candidate != null && candidate.getAttemptsList().equals(attempts)) {
+      if (epoch == candidate.getLastEpoch() && !locations.isEmpty()) {
+        prepared.set(
+            prepared.indexOf(candidate),
+            candidate.toBuilder().clearLocations().addAllLocations(locations).build());
+      }
       return;
     }
     prepared.removeIf(entry -> entry.getFirstEpoch() >= epoch);
@@ -97,6 +162,7 @@ public final class CheckpointChains {
             .setFirstEpoch(firstEpoch)
             .setLastEpoch(epoch)
             .addAllAttempts(attempts)
+            .addAllLocations(locations)
             .build());
   }
 

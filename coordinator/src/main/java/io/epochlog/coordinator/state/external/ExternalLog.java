@@ -2,12 +2,14 @@ package io.epochlog.coordinator.state.external;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
+import static io.epochlog.rpc.KeyOrderChecks.hasMode;
 
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.proto.AttemptRecord;
 import io.epochlog.coordinator.proto.CommitCuts;
 import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
 import io.epochlog.coordinator.state.PendingEpoch;
@@ -15,11 +17,14 @@ import io.epochlog.coordinator.state.SegmentValidator;
 import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.CheckpointSender;
 import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
@@ -35,6 +40,7 @@ import io.epochlog.rpc.proto.WriterId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedCollection;
 
 /**
@@ -54,15 +60,19 @@ public final class ExternalLog {
   private final CheckpointChains chains;
   private final AttemptReclaimer reclaimer;
 
+  /** Whether the feature level allows to record key mappings and checkpoint locations. */
+  private final boolean recordsEvidence;
+
   /** Refuses a log that has a source. */
-  public ExternalLog(LogState log, BlobTable blobs) {
+  public ExternalLog(LogState log, ClusterState state) {
     require(
         !log.getSpec().hasSource(),
         ErrorCode.FAILED_PRECONDITION,
         "job %s reads its own source; an outside writer needs a job with source type external",
         log.getSpec().getName());
     this.log = log;
-    this.blobs = blobs;
+    blobs = state.getBlobs();
+    recordsEvidence = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
     attempts = log.getAttempts();
     chains = log.getChains();
     reclaimer = new AttemptReclaimer(log, blobs);
@@ -75,7 +85,9 @@ public final class ExternalLog {
         .setLogId(log.getId().toString())
         .setJob(log.getSpec())
         .setHead(getHead())
-        .setRequiresKeyOrder(sinks.stream().anyMatch(ExternalLog::hasKeyOrderRequirement))
+        .setRequiresKeyOrder(!listSinksWithKeyOrder().isEmpty())
+        .setRequiresFixedVnodes(findSinkWithFixedVnodes().isPresent())
+        .addAllPendingLocations(chains.listPendingLocations(runId))
         .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
         .setRunEnded(chains.getRun(runId).getEnded())
         .setRunCommitted(chains.getRun(runId).getLastEpoch() > 0)
@@ -102,6 +114,17 @@ public final class ExternalLog {
       checkpoint.getSegmentsList().forEach(this::getStagingAttempt);
     }
     chains.checkChain(checkpoint, log.getSpec().getName());
+    chains.checkNoStoredSuccessor(checkpoint.getSender(), epoch, log.getSpec().getName());
+  }
+
+  /**
+   * Follows the raise to feature level 0.4. Nothing has recorded the key mapping of earlier rows.
+   */
+  @StateMachineOnly
+  public void exemptEarlierKeyMapping() {
+    if (log.getWriters().getGeneration().value() > 0) {
+      chains.getKeyMappings().markExempt();
+    }
   }
 
   /**
@@ -113,6 +136,7 @@ public final class ExternalLog {
       if (checkpoint.getSender().getDiscardsPending()) {
         verifyRestore(checkpoint);
         chains.discardOtherChain(checkpoint);
+        chains.discardLocations();
       }
       return;
     }
@@ -121,8 +145,12 @@ public final class ExternalLog {
     }
     List<Attempt> preparing = checkpoint.getSegmentsList().stream().map(this::getAttempt).toList();
     checkOwnership(checkpoint);
-    chains.recordPrepared(checkpoint);
-    if (!checkpoint.getSender().getIsStored()) {
+    CheckpointSender sender = checkpoint.getSender();
+    if (recordsEvidence) {
+      prepareEvidence(checkpoint);
+    }
+    chains.recordPrepared(checkpoint, recordsEvidence ? sender.getLocationsList() : List.of());
+    if (!sender.getIsStored()) {
       reclaimer.discardAfterPrepare(preparing);
     }
   }
@@ -223,8 +251,15 @@ public final class ExternalLog {
     checkCoverage(checkpoint, committing);
     checkOwnership(checkpoint);
 
-    if (checkpoint.getMayMoveKeys()
-        && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0)) {
+    if (recordsEvidence && checkpoint.getEndsRun()) {
+      // A run without stored checkpoints has prepared none.
+      checkKeyMapping(checkpoint);
+    }
+
+    boolean changesKeyMapping = recordsEvidence && commitKeyMapping(checkpoint);
+    if (changesKeyMapping
+        || (checkpoint.getMayMoveKeys()
+            && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0))) {
       OrderBarriers.addExternalBarrier(log);
     }
     CheckpointRecord.Builder header =
@@ -242,6 +277,69 @@ public final class ExternalLog {
     segments.forEach(segment -> segment.getExtentsList().forEach(blobs::releaseExtent));
     chains.recordCommit(checkpoint, countWrittenRows(committing));
     reclaimer.discardAfterCommit(committing);
+  }
+
+  /**
+   * Refuses only a checkpoint that is not stored yet, because the rows of a stored one are saved.
+   */
+  private void prepareEvidence(ExternalCheckpoint checkpoint) {
+    CheckpointSender sender = checkpoint.getSender();
+    if (!sender.getIsStored()) {
+      chains.checkNoStoredSuccessor(
+          sender, checkpoint.getId().getEpoch() - 1, log.getSpec().getName());
+      checkKeyMapping(checkpoint);
+    }
+    if (sender.getDiscardsPending()) {
+      chains.discardLocations();
+    }
+    chains.getKeyMappings().recordPrepared(checkpoint);
+  }
+
+  private void checkKeyMapping(ExternalCheckpoint checkpoint) {
+    Optional<SinkSpec> sink = findSinkWithFixedVnodes();
+    if (sink.isPresent() && chains.getKeyMappings().mayMoveKeys(checkpoint)) {
+      throw createError(
+          ErrorCode.FAILED_PRECONDITION,
+          "sink %s of job %s is sharded or coordinated and needs each key in one vnode, but epoch %d may give a key another; %s",
+          sink.orElseThrow().getName(),
+          log.getSpec().getName(),
+          checkpoint.getId().getEpoch(),
+          checkpoint.getKeyMapping().getKeyGroupCount() == 0
+              ? "restore the last checkpoint and write each row to the vnode that LogClient.createVnodeMapper() gives its key. A log that Flink has written needs a new job with new tables"
+              : "keep the former maximum parallelism and key selector, or submit a new job with new tables. If both are unchanged, use withUncheckedKeySelector()");
+    }
+  }
+
+  /**
+   * Makes the sinks check the key order while they may read an unproven epoch. Returns whether the
+   * mapping changes.
+   */
+  private boolean commitKeyMapping(ExternalCheckpoint checkpoint) {
+    List<SinkState> sinks = listSinksWithKeyOrder();
+    KeyMappings mappings = chains.getKeyMappings();
+    boolean changesMapping = mappings.recordCommit(checkpoint, !sinks.isEmpty());
+    boolean wasUnproven = log.getSpec().getHasUnprovenKeyMapping();
+    boolean isUnproven =
+        mappings.getLastUnprovenEpoch() == checkpoint.getId().getEpoch()
+            || (wasUnproven
+                && mappings.getLastUnprovenEpoch()
+                    > log.getReleasedEpoch(log.getAllVnodes()).value());
+    if (isUnproven != wasUnproven) {
+      log.setSpec(log.getSpec().toBuilder().setHasUnprovenKeyMapping(isUnproven).build());
+      sinks.forEach(sink -> sink.getReaders().endGeneration());
+    }
+    return changesMapping;
+  }
+
+  private List<SinkState> listSinksWithKeyOrder() {
+    return log.getSinks().stream().filter(sink -> hasKeyOrderRequirement(sink.getSpec())).toList();
+  }
+
+  private Optional<SinkSpec> findSinkWithFixedVnodes() {
+    return log.getSinks().stream()
+        .map(SinkState::getSpec)
+        .filter(KeyOrderChecks::requiresFixedVnodes)
+        .findFirst();
   }
 
   private void checkOwnership(ExternalCheckpoint checkpoint) {
@@ -319,13 +417,6 @@ public final class ExternalLog {
     return sink.getInputRequirementsCount() > 0
         ? sink.getInputRequirementsList().contains("KEY_ORDER")
         : hasMode(sink, "upsert") || (hasMode(sink, "increment") && sink.getShardCount() > 1);
-  }
-
-  private static boolean hasMode(SinkSpec sink, String mode) {
-    return sink.getConnector().getOptionsList().stream()
-        .filter(option -> option.getKey().equals("mode"))
-        .flatMap(option -> option.getValuesList().stream())
-        .anyMatch(value -> value.strip().equalsIgnoreCase(mode));
   }
 
   private CheckpointId getHead() {

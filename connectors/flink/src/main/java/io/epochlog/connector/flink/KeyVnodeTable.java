@@ -1,4 +1,4 @@
-package io.epochlog.client.embedded;
+package io.epochlog.connector.flink;
 
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
  * <p>Its serialized form is a byte of flags, and then the hash and the vnode of each key. Flink
  * state holds that form.
  */
-public final class KeyVnodeTable {
+final class KeyVnodeTable {
   private static final int ENTRY_BYTES = Long.BYTES + Short.BYTES;
   private static final int INITIAL_KEY_CAPACITY = 64;
   private static final int CONFLICT_FLAG = 1;
@@ -31,26 +31,26 @@ public final class KeyVnodeTable {
   /**
    * Creates a table that takes 18 to 36 bytes a key, and ignores keys after {@code maxKeyCount}.
    */
-  public KeyVnodeTable(int maxKeyCount) {
+  KeyVnodeTable(int maxKeyCount) {
     this.maxKeyCount = maxKeyCount;
   }
 
-  public int getKeyCount() {
+  int getKeyCount() {
     return entries.position() / ENTRY_BYTES;
   }
 
   /** Returns whether a key was added with two vnodes. */
-  public boolean hasConflict() {
+  boolean hasConflict() {
     return (flags & CONFLICT_FLAG) != 0;
   }
 
   /** Returns whether the table has every key that was added. */
-  public boolean isComplete() {
+  boolean isComplete() {
     return (flags & INCOMPLETE_FLAG) == 0;
   }
 
   /** Adds the key and the vnode of each row. */
-  public void addRows(RowBatch rows) {
+  void addRows(RowBatch rows) {
     KeyHasher hasher = new KeyHasher(rows.getSchema());
     for (int row = 0; row < rows.getRowCount(); row++) {
       addKey(hasher.computeHash(rows, row), (short) rows.getVnode(row));
@@ -58,7 +58,7 @@ public final class KeyVnodeTable {
   }
 
   /** Adds a result of {@link #takeChanges} or {@link #toBytes}. */
-  public void addSerialized(byte[] bytes) {
+  void addSerialized(byte[] bytes) {
     ByteBuffer input = ByteBuffer.wrap(bytes);
     flags |= input.get();
     while (input.hasRemaining()) {
@@ -67,19 +67,19 @@ public final class KeyVnodeTable {
   }
 
   /** Serializes the keys that are new since the last call. */
-  public byte[] takeChanges() {
+  byte[] takeChanges() {
     byte[] changes = serializeFrom(takenBytes);
     takenBytes = entries.position();
     return changes;
   }
 
   /** Serializes all keys. */
-  public byte[] toBytes() {
+  byte[] toBytes() {
     return serializeFrom(0);
   }
 
   /** Removes all keys, which makes the table incomplete. */
-  public void discardKeys() {
+  void discardKeys() {
     entries = ByteBuffer.allocate(INITIAL_KEY_CAPACITY * ENTRY_BYTES);
     slots = new int[2 * INITIAL_KEY_CAPACITY];
     takenBytes = 0;

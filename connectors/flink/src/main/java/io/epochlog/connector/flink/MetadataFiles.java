@@ -1,0 +1,65 @@
+package io.epochlog.connector.flink;
+
+import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.CHECKPOINT_DIR_PREFIX;
+import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.METADATA_FILE_NAME;
+
+import java.io.IOException;
+import java.util.Optional;
+import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.fs.Path;
+import org.apache.flink.runtime.checkpoint.CheckpointOptions;
+import org.apache.flink.runtime.execution.Environment;
+import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.filesystem.FsCheckpointStorageLocation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Locates the {@code _metadata} file of a Flink checkpoint or savepoint. The job manager writes it
+ * last, so another submission can restore the checkpoint exactly if that file exists.
+ */
+final class MetadataFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
+
+  private MetadataFiles() {}
+
+  /**
+   * Returns the URI of the file, or a description if the task cannot know it. The result is empty
+   * for a checkpoint that stays in the job manager.
+   */
+  static Optional<String> findLocation(
+      Environment task,
+      long checkpointId,
+      CheckpointOptions options,
+      CheckpointStreamFactory streams) {
+    if (streams instanceof FsCheckpointStorageLocation location) {
+      return Optional.of(location.getMetadataFilePath().toString());
+    }
+    if (options.getCheckpointType().isSavepoint()) {
+      return Optional.of("savepoint %d of Flink job %s".formatted(checkpointId, task.getJobID()));
+    }
+    Configuration settings = new Configuration(task.getTaskManagerInfo().getConfiguration());
+    settings.addAll(task.getJobConfiguration());
+    String relativePath =
+        (settings.get(CheckpointingOptions.CREATE_CHECKPOINT_SUB_DIR) ? task.getJobID() + "/" : "")
+            + (CHECKPOINT_DIR_PREFIX + checkpointId + "/" + METADATA_FILE_NAME);
+    return settings
+        .getOptional(CheckpointingOptions.CHECKPOINTS_DIRECTORY)
+        .map(directory -> new Path(directory, relativePath).toString());
+  }
+
+  /** Returns true only if {@code location} is such a URI, and its file system has no such file. */
+  static boolean isAbsent(String location) {
+    if (!location.endsWith("/" + METADATA_FILE_NAME)) {
+      return false;
+    }
+    try {
+      Path file = new Path(location);
+      return !file.getFileSystem().exists(file);
+    } catch (IOException failure) {
+      LOG.warn("Cannot check whether {} exists", location, failure);
+      return false;
+    }
+  }
+}

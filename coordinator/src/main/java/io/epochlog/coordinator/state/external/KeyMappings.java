@@ -1,0 +1,138 @@
+package io.epochlog.coordinator.state.external;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.proto.KeyMappingRecord;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.sink.StartingPoints;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.KeyMapping;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.util.BitSet;
+
+/**
+ * Records how the writers of an outside engine map keys to vnodes.
+ *
+ * <p>A mapping is <i>proven</i> if it gives each key one vnode. Each change of the mapping needs an
+ * order barrier, and sinks must check the key order of unproven epochs themselves. A sharded or
+ * coordinated sink can do neither, so it needs one proven mapping, unless that is <i>trusted</i>.
+ */
+public final class KeyMappings {
+  private final KeyMappingRecord.Builder record;
+
+  KeyMappings(KeyMappingRecord stored) {
+    record = stored.toBuilder();
+  }
+
+  KeyMappingRecord toRecord() {
+    return record.build();
+  }
+
+  long getLastUnprovenEpoch() {
+    return record.getLastUnprovenEpoch();
+  }
+
+  /** Refuses a sharded or coordinated sink if a key may have two vnodes after {@code start}. */
+  public void checkFixedVnodes(LogState log, TruncationPoints start, SinkSpec sink) {
+    require(
+        record.getLastMovingEpoch() <= log.getCommittedEpoch().value()
+            && (!record.hasMapping() || isFixed(record.getMapping())),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s is sharded or coordinated and needs each key in one vnode, which the writers of job %s do not prove; use a sink with one shard, or first let an embedded application take its vnodes from LogClient.createVnodeMapper(), or a Flink job select exactly the key columns or use withUncheckedKeySelector()",
+        sink.getName(),
+        log.getSpec().getName());
+    require(
+        !StartingPoints.mayPrecedeRows(log, start, record.getLastEpochWithOtherVnodes()),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s is sharded or coordinated and needs each key in one vnode, but keys may have other vnodes through epoch %d; add it with sink add --from latest",
+        sink.getName(),
+        record.getLastEpochWithOtherVnodes());
+  }
+
+  /** Returns whether a sharded or coordinated sink could not follow {@code checkpoint}. */
+  boolean mayMoveKeys(ExternalCheckpoint checkpoint) {
+    if (isExempt(checkpoint) || checkpoint.getKeyMapping().getIsTrusted()) {
+      return false;
+    }
+    KeyMapping current = record.getMapping();
+    return !isProven(
+        isProven(current) && !current.getIsTrusted()
+            ? intersectMappings(current, checkpoint.getKeyMapping(), checkpoint.getMayMoveKeys())
+            : checkpoint.getKeyMapping());
+  }
+
+  void recordPrepared(ExternalCheckpoint checkpoint) {
+    if (mayMoveKeys(checkpoint)) {
+      record.setLastMovingEpoch(
+          Math.max(record.getLastMovingEpoch(), checkpoint.getId().getEpoch()));
+    }
+  }
+
+  /** Exempts a log that has epochs from before its mappings were recorded. */
+  void markExempt() {
+    record.setIsExempt(true);
+  }
+
+  /**
+   * Records the mapping of the next epoch, and returns whether an order barrier must precede it.
+   *
+   * @param requiresKeyOrder whether any sink does. The Flink sink of release 0.3.0 sends no
+   *     mapping, and then checks its key selector.
+   */
+  boolean recordCommit(ExternalCheckpoint checkpoint, boolean requiresKeyOrder) {
+    long epoch = checkpoint.getId().getEpoch();
+    KeyMapping next =
+        checkpoint.hasKeyMapping()
+            ? checkpoint.getKeyMapping()
+            : KeyMapping.newBuilder()
+                .setHasComparedKeys(checkpoint.getRunId() != 0 && requiresKeyOrder)
+                .build();
+    if (mayMoveKeys(checkpoint)) {
+      record.setLastEpochWithOtherVnodes(isProven(next) ? epoch - 1 : epoch);
+    }
+    if (!isProven(next)) {
+      record.setLastUnprovenEpoch(epoch);
+    }
+    KeyMapping current = record.getMapping();
+    KeyMapping common = intersectMappings(current, next, checkpoint.getMayMoveKeys());
+    boolean staysUnproven = record.hasMapping() && !isProven(current) && !isProven(next);
+    record.setIsExempt(isExempt(checkpoint));
+    record.setMapping(
+        (isProven(common) ? common : next)
+            .toBuilder().setIsTrusted(next.getIsTrusted() || record.getIsExempt()));
+    return !isProven(common) && !staysUnproven;
+  }
+
+  /** A log that an earlier release has written may have a sharded sink beside any mapping. */
+  private boolean isExempt(ExternalCheckpoint checkpoint) {
+    return record.getIsExempt() || !checkpoint.hasKeyMapping();
+  }
+
+  /**
+   * Returns the proofs that cover the rows of both. A run that may move keys has no earlier key.
+   */
+  private static KeyMapping intersectMappings(
+      KeyMapping earlier, KeyMapping later, boolean mayMoveKeys) {
+    if (earlier.getKeyGroupCount() != later.getKeyGroupCount()) {
+      return KeyMapping.getDefaultInstance();
+    }
+    BitSet functions = BitSet.valueOf(earlier.getFunctions().toByteArray());
+    functions.and(BitSet.valueOf(later.getFunctions().toByteArray()));
+    return later.toBuilder()
+        .setFunctions(ByteString.copyFrom(functions.toByteArray()))
+        .setHasComparedKeys(
+            earlier.getHasComparedKeys() && later.getHasComparedKeys() && !mayMoveKeys)
+        .build();
+  }
+
+  private static boolean isProven(KeyMapping mapping) {
+    return mapping.getHasComparedKeys() || !mapping.getFunctions().isEmpty();
+  }
+
+  private static boolean isFixed(KeyMapping mapping) {
+    return isProven(mapping) || mapping.getIsTrusted();
+  }
+}
