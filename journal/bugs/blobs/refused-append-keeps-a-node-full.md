@@ -8,6 +8,6 @@
 
 **Fix.** While any space is free, a refusal expires after 10 s. A node that reports a full disk counts as having no space for the error.
 
-**A trap.** An outside writer is closed after 30 s of failing uploads on full disks. The expiry would have restarted that timer every 10 s, so it now restarts only when the uploads stop failing.
+**A trap.** An outside writer is closed after 30 s of failing uploads on full disks. The expiry restarted that timer, and 2 of 200 `external-small-disks` seeds stalled. A first fix kept the timer while the writer reported an error, and changed nothing: the error also ends whenever the writer gets a blob to try. Only a durable segment now restarts the timer.
 
 **Tests.** `DiskMonitorTest`, and `BlobMaintenanceTest.reportsThatTheOnlyTargetOfARepairHasRefusedAnAppend`.

@@ -63,7 +63,7 @@ public final class ExternalController {
     final WriterSession session;
     long lastUploadingActiveNanos;
     boolean closing;
-    boolean blockedByFullDisks;
+    long writtenBytesAtDeadlock = -1;
 
     OpenAttempt(Attempt attempt, long activeNanos) {
       this.attempt = attempt;
@@ -110,16 +110,16 @@ public final class ExternalController {
     polls.releaseDuePolls();
     Duration timeout = term.getOptions().phaseTimeout().multipliedBy(SILENCE_TIMEOUT_FACTOR);
     for (OpenAttempt open : List.copyOf(openAttempts.values())) {
-      // A node's report of a full disk expires, and returns at the writer's next append.
-      open.blockedByFullDisks =
-          isUploadFailing(open) && (open.blockedByFullDisks || blobNodes.areDisksFull());
-      if (!open.blockedByFullDisks) {
+      // Refusals expire and the writer retries, so only a durable segment ends a deadlock.
+      boolean isDeadlocked = isUploadDeadlocked(open);
+      if (isDeadlocked) {
+        open.writtenBytesAtDeadlock = open.attempt.getWrittenBytes();
+      } else if (open.writtenBytesAtDeadlock != open.attempt.getWrittenBytes()) {
         open.lastUploadingActiveNanos = term.getActiveNanos();
       }
       if (term.hasElapsed(open.session.getLastPollActiveNanos(), timeout)) {
         closeSession(open, "after %d s without a poll".formatted(timeout.toSeconds()));
-      } else if (blobNodes.areDisksFull()
-          && term.hasElapsed(open.lastUploadingActiveNanos, timeout)) {
+      } else if (isDeadlocked && term.hasElapsed(open.lastUploadingActiveNanos, timeout)) {
         closeSession(open, "to free its blobs, because the disks of the blob nodes are full");
       }
     }
@@ -128,8 +128,9 @@ public final class ExternalController {
   /**
    * Only a durable segment closes a writer's blobs, and they may hold the space that it waits for.
    */
-  private boolean isUploadFailing(OpenAttempt open) {
+  private boolean isUploadDeadlocked(OpenAttempt open) {
     return !open.session.getLastPoll().getError().isEmpty()
+        && blobNodes.areDisksFull()
         && term.getState().getBlobs().listOpenBlobs(log).stream()
             .anyMatch(blob -> blob.getGeneration() == open.attempt.getNumber());
   }
