@@ -8,8 +8,10 @@
 
 **Fix, in part.** They may now use the space above a quarter of it. They still total half a reserve, so nothing changes unless writes have exceeded their credit.
 
-**Not fixed.** Resent appends that take three quarters of the reserve have the same effect. Removing the cause needs blob nodes that truncate a closed blob, which was not built.
+**Second fix.** Resent appends that took three quarters of the reserve had the same effect. The minimum limits may now always use half of the free space.
+
+**Not fixed.** Resent appends can take all free space. Removing the cause needs blob nodes that truncate a closed blob, which was not built.
 
 **Cost.** In that state, a quarter of the reserve remains for further excess, not half.
 
-**Tests.** `DiskBudgetTest.grantsSpaceAfterResentAppendsHaveTakenHalfOfTheReserves` fails without the fix. The expected failure is `grantsSpaceAfterResentAppendsHaveTakenMostOfTheReserves`.
+**Tests.** `DiskBudgetTest.grantsSpaceAfterResentAppendsHaveTakenHalfOfTheReserves` fails without the fix. So does `grantsSpaceAfterResentAppendsHaveTakenMostOfTheReserves`.

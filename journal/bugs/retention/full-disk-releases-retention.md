@@ -13,3 +13,13 @@
 **Cost.** Jobs that need the space are throttled meanwhile. A disk that stays full for longer, or that another program fills only in part, still shortens the retention, with the usual event.
 
 **Test.** `ShortDisksTest.keepsALongRetentionWhileADiskIsBrieflyFull`, which failed before the fix with and without a change of leader.
+
+## The end of a loan
+
+**Symptom.** The wait was not enough where a long retention lay in another job's unused share. One of four nodes was full or down for 15 s, and 34 of 100 MiB remained, although no job needed the space.
+
+**Cause.** Such a loan lasts only while half of the capacity is free. The fault ended that condition, and each release lowered the job's limit with its usage, which caused the next release.
+
+**Fix.** For 10 minutes after a node goes down or fills up, a loan may use all free space. Rows are still released for a repair, or for a job that lacks space. A longer wait was rejected, because it would stop the job for that time.
+
+**Test.** `ShortDisksTest.keepsALongRetentionInAnotherJobsShareWhileANodeIsFullOrDown`.

@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -99,6 +100,20 @@ class BlobMaintenanceTest {
         .filteredOn(node -> node.getState().equals("down"))
         .map(NodeStatus::getId)
         .containsExactly(spareNodeId);
+  }
+
+  @Test
+  void shortensAReplicaThatExceedsItsClosedBlob() {
+    coordinator.getHeartbeat(holders.getFirst()).getReplicasBuilder(0).setLength(1 << 20);
+
+    coordinator.runFor(Duration.ofMinutes(1));
+
+    ExpectedFailure.assertFailsWith(
+        "abandoned bytes",
+        () ->
+            assertThat(coordinator.getBlobReply(holders.getFirst()).getRepairsList())
+                .as("a task that frees the abandoned bytes")
+                .isNotEmpty());
   }
 
   @Test

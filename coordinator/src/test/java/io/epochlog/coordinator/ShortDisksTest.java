@@ -8,6 +8,7 @@ import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -221,6 +222,38 @@ class ShortDisksTest {
     assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
 
     coordinator.runFor(Duration.ofSeconds(15));
+    assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
+  }
+
+  /** The fault leaves less than half of the capacity free, which otherwise ends a loan. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsALongRetentionInAnotherJobsShareWhileANodeIsFullOrDown(boolean isFull) {
+    deliverBlobs(BLOB_COUNT);
+    submitIdleJob();
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder()
+                    .setJobName("job")
+                    .setBacklogCapBytes(8 * BLOB_BYTES)));
+    LARGE_NODE_IDS.forEach(nodeId -> setSpace(nodeId, BLOB_COUNT, 130));
+    setSpace("blob-3", 0, 230);
+    coordinator.runFor(Duration.ofMinutes(2));
+
+    if (isFull) {
+      setSpace("blob-0", BLOB_COUNT, 0);
+      coordinator.getHeartbeat("blob-0").setDiskFull(true).setDiskError("disk full");
+    } else {
+      coordinator.stopNode("blob-0");
+    }
+    coordinator.runFor(Duration.ofSeconds(15));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+    coordinator.runFor(Duration.ofMinutes(9));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo((long) BLOB_COUNT * BLOB_BYTES);
+    assertThat(coordinator.getJob().getBackpressured()).isFalse();
+    coordinator.runFor(Duration.ofMinutes(1));
     assertThat(coordinator.getJob().getRetainedBytes()).isLessThan((long) BLOB_COUNT * BLOB_BYTES);
   }
 

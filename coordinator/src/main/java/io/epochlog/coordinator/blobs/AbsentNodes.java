@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Tracks the blob nodes that are down, excluded, or have a disk error or a full disk. A release of
@@ -49,13 +50,20 @@ final class AbsentNodes {
     }
     fullDiskStartsActiveNanos.keySet().retainAll(workingIds);
     for (StorageNode node : nodes.getUpNodes()) {
-      // No job is granted this space, so the cause is usually ENOSPC or another program's data.
-      if (node.getFreeLastResortBytes() == 0 && workingIds.contains(node.nodeId())) {
+      // Jobs rarely use this space, so the cause is usually ENOSPC or another program's data.
+      if (node.freeBytes() <= node.getMarginBytes() && workingIds.contains(node.nodeId())) {
         fullDiskStartsActiveNanos.putIfAbsent(node.nodeId(), term.getActiveNanos());
       } else if (node.getFreeBytesAboveReserve() > 0) {
         fullDiskStartsActiveNanos.remove(node.nodeId());
       }
     }
+  }
+
+  /** Returns whether a node has been absent or full for less than {@link #RETURN_TIMEOUT}. */
+  boolean mayRegainSpace() {
+    return Stream.concat(
+            absenceStartsActiveNanos.values().stream(), fullDiskStartsActiveNanos.values().stream())
+        .anyMatch(startNanos -> !term.hasElapsed(startNanos, RETURN_TIMEOUT));
   }
 
   /**

@@ -96,6 +96,11 @@ final class DiskBudget {
   private final long limitLevel;
 
   DiskBudget(DiskSpace space, List<Usage> jobs) {
+    this(space, jobs, /* mayRegainSpace= */ false);
+  }
+
+  /** {@code mayRegainSpace} is true while {@code space} lacks a node that may soon return. */
+  DiskBudget(DiskSpace space, List<Usage> jobs, boolean mayRegainSpace) {
     this.space = space;
     this.jobs = jobs;
     // If a node stays down, its replicas must fit on the others, where only retention can yield.
@@ -122,8 +127,10 @@ final class DiskBudget {
     double sparePerByte =
         (double) spareBytes / Math.max(1, sumJobs(job -> isWriting(job) ? assigned[job] : 0));
     long minimumBytes = space.minimumLimitBytes() / writingCount;
+    // The end of a loan releases rows for good, although no job may need their space.
+    long unlentBytes = mayRegainSpace ? 0 : capacityBytes / 2;
     long loanBytes =
-        Math.max(0, reachableBytes - sumJobs(job -> used[job]) - capacityBytes / 2)
+        Math.max(0, reachableBytes - sumJobs(job -> used[job]) - unlentBytes)
             / Math.max(1, sumJobs(job -> jobs.get(job).getReleasableBytes() > 0 ? 1 : 0));
     limits =
         mapJobs(
@@ -131,6 +138,7 @@ final class DiskBudget {
                 isWriting(job)
                     ? Longs.max(
                         minimumBytes,
+                        Math.min(shares[job], minimumBytes + computeTransientBytes(job)),
                         assigned[job] + (long) (assigned[job] * sparePerByte),
                         computeLimitWithLoan(job, loanBytes))
                     : used[job]);
@@ -228,6 +236,15 @@ final class DiskBudget {
     return releasableBytes <= 0 || loanBytes == 0
         ? 0
         : Math.min(shares[job] + excessBytes, jobs.get(job).usedBytes() + loanBytes);
+  }
+
+  /**
+   * Returns the delivered bytes that leave within the default retention. They do not count toward
+   * the minimum limit, which would otherwise admit its size only once in each retention.
+   */
+  private long computeTransientBytes(int job) {
+    Usage usage = jobs.get(job);
+    return Math.max(0, usage.usedBytes() - usage.undeliveredBytes() - usage.getReleasableBytes());
   }
 
   private long computeCommitReserve(int job) {

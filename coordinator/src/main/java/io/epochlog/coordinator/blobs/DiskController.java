@@ -106,7 +106,8 @@ public final class DiskController {
     boolean measuredDeletions = spaceShort;
     List<LogState> logs = List.copyOf(term.getState().getLogs());
     List<Usage> usages = logs.stream().map(log -> measureUsage(log, jobs.apply(log))).toList();
-    DiskBudget budget = new DiskBudget(nodes.getSpace(), usages);
+    absentNodes.updateNodes();
+    DiskBudget budget = new DiskBudget(nodes.getSpace(), usages, absentNodes.mayRegainSpace());
     capacityBytes = budget.getCapacityBytes();
     smallestNodeBytes =
         nodes.getTargets().nodes().stream().mapToLong(StorageNode::totalBytes).min().orElse(0);
@@ -118,7 +119,7 @@ public final class DiskController {
             || isDeleting
             || logs.stream().anyMatch(metadata::needsRelease);
     long usedBytes = usages.stream().mapToLong(Usage::usedBytes).sum();
-    absentNodes.updateNodes();
+
     spreadWait.updateCapacity(budget);
     boolean mayRelease =
         measuredDeletions

@@ -22,12 +22,17 @@ record StorageNode(String nodeId, String failureDomain, long freeBytes, long tot
     return Math.max(0, freeBytes - getReserveBytes());
   }
 
+  /** Returns the last quarter of the reserve, which the minimum limits normally leave free. */
+  long getMarginBytes() {
+    return getReserveBytes() / 4;
+  }
+
   /**
-   * Returns the free space above a quarter of the reserve. The minimum limits take at most half of
-   * it, but resent appends may have taken the upper part.
+   * Returns what the minimum limits may take of the reserve. Resent appends may have taken nearly
+   * all of it, so the margin is at most half of the free space.
    */
   long getFreeLastResortBytes() {
-    return Math.max(0, freeBytes - getReserveBytes() / 4);
+    return Math.max(freeBytes / 2, freeBytes - getMarginBytes());
   }
 
   long getSharedBytes() {

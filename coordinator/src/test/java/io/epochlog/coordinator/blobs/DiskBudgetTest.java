@@ -164,10 +164,7 @@ class DiskBudgetTest {
 
   @Test
   void grantsSpaceAfterResentAppendsHaveTakenMostOfTheReserves() {
-    long grantedBytes = computeLastResortGrant(200);
-
-    ExpectedFailure.assertFailsWith(
-        "minimum limit", () -> assertThat(grantedBytes).as("minimum limit").isPositive());
+    assertThat(computeLastResortGrant(200)).isEqualTo(100);
   }
 
   /** One of four shards is down, and its rows keep the blobs with the other shards' rows. */
