@@ -61,6 +61,19 @@ class ClaimReviewTest extends StateMachineFixture {
     assertThat(claimVnodes(STANDBY, 350).getStopReason()).contains("behind the truncation point");
   }
 
+  /** The standby may be in the middle of the restore, with the rows and without the progress. */
+  @Test
+  void needsTrustForAStandbyWithoutProgressAfterARestore() {
+    assertThat(claimVnodes(PRIMARY, 350).hasStopReason()).isTrue();
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(1));
+
+    recordClaim(ClaimReport.newBuilder().setStore(STANDBY).setProgressMissing(true).build());
+    assertThat(getSink().getClaims().encodeClaimedVnodes(getLog().getAllVnodes())).isNotEmpty();
+
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(2).setTrustTarget(true));
+    assertThat(getSink().getClaims().encodeClaimedVnodes(getLog().getAllVnodes())).isEmpty();
+  }
+
   @Test
   void doesNotLetFailoversHideAReplacedTable() {
     for (int timeline = 2; timeline <= 3; timeline++) {
