@@ -1,6 +1,7 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.sink.SinkClaims;
 import io.epochlog.core.id.VnodeRange;
@@ -65,6 +66,22 @@ class SinkAdministrationTest {
 
     assertThat(claimShard(0, REPLACED)).isEmpty();
     assertThat(claimShard(1, REPLACED)).contains("--trust-target");
+  }
+
+  @Test
+  void refusesARewindWhoseNumberAnotherCommandHasUsed() {
+    rewindSink(/* trustsTarget= */ false);
+    Request.Builder request = Request.newBuilder();
+    request.getCommandIdentityBuilder().setCommandId(-1);
+    request
+        .getRewindSinkBuilder()
+        .setJobName("job")
+        .setSinkName("sink")
+        .setRewindNumber(1)
+        .setAcceptGap(true);
+
+    assertThatThrownBy(() -> coordinator.call(request))
+        .hasMessageContaining("another rewind of sink sink was applied first");
   }
 
   @Test

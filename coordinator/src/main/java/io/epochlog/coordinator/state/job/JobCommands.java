@@ -305,8 +305,16 @@ public final class JobCommands {
 
   @StateMachineOnly
   public void rewindSink(RewindSinkRequest request) {
-    getSink(state.getJob(request.getJobName()), request.getSinkName())
-        .requestRewind(request, hasIdentity);
+    SinkState sink = getSink(state.getJob(request.getJobName()), request.getSinkName());
+    // The ledger has absorbed the copies of a command with an identity, so this is another command.
+    require(
+        !hasIdentity
+            || !state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
+            || request.getRewindNumber() > sink.getClaims().getRewindCount(),
+        ErrorCode.FAILED_PRECONDITION,
+        "another rewind of sink %s was applied first, so this one has no effect; check the sink's status, and repeat the command if the sink is still stopped",
+        request.getSinkName());
+    sink.requestRewind(request, hasIdentity);
   }
 
   @StateMachineOnly
