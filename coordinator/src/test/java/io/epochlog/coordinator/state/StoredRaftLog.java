@@ -38,7 +38,8 @@ record StoredRaftLog(List<Step> steps, ByteString finalSnapshot) {
         distinctLogs.add(readCommands(file));
       }
     }
-    try (OutputStream file = new ZstdOutputStream(Files.newOutputStream(Path.of(arguments[1])), 19)) {
+    try (OutputStream file =
+        new ZstdOutputStream(Files.newOutputStream(Path.of(arguments[1])), 19)) {
       CodedOutputStream output = CodedOutputStream.newInstance(file);
       for (List<Command> commands : distinctLogs) {
         replayCommands(commands).writeTo(output);
@@ -73,7 +74,11 @@ record StoredRaftLog(List<Step> steps, ByteString finalSnapshot) {
         List<Step> steps = new ArrayList<>();
         int stepCount = input.readUInt32();
         while (steps.size() < stepCount) {
-          steps.add(new Step(Command.parseFrom(input.readBytes()), CommandResult.parseFrom(input.readBytes()), input.readFixed32()));
+          steps.add(
+              new Step(
+                  Command.parseFrom(input.readBytes()),
+                  CommandResult.parseFrom(input.readBytes()),
+                  input.readFixed32()));
         }
         logs.add(new StoredRaftLog(steps, input.readBytes()));
       }
@@ -97,7 +102,8 @@ record StoredRaftLog(List<Step> steps, ByteString finalSnapshot) {
     try (InputStream input = new BufferedInputStream(Files.newInputStream(file))) {
       int remainingBytes = MAX_LOG_BYTES;
       Command command;
-      while ((command = Command.parseDelimitedFrom(input)) != null && command.getSerializedSize() <= remainingBytes) {
+      while ((command = Command.parseDelimitedFrom(input)) != null
+          && command.getSerializedSize() <= remainingBytes) {
         remainingBytes -= command.getSerializedSize();
         commands.add(command);
       }

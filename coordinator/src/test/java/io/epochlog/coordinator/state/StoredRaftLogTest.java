@@ -20,8 +20,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Until the feature level is raised, this release and the previous one apply the same log. A failure
- * means that a change of the state machine does not check {@link ClusterState#getFeatureLevel}.
+ * Until the feature level is raised, this release and the previous one apply the same log. A
+ * failure means that a change of the state machine does not check {@link
+ * ClusterState#getFeatureLevel}.
  */
 class StoredRaftLogTest {
   private static final int PREVIOUS_COMMAND_KIND_COUNT = 31;
@@ -52,18 +53,25 @@ class StoredRaftLogTest {
       if (!log.steps().isEmpty()) {
         MetadataStateMachine machine = new MetadataStateMachine();
         machine.restoreSnapshot(log.finalSnapshot().newInput());
-        assertThat(StateMachineFixture.writeSnapshot(machine)).isEqualTo(log.finalSnapshot().toByteArray());
+        assertThat(StateMachineFixture.writeSnapshot(machine))
+            .isEqualTo(log.finalSnapshot().toByteArray());
       }
     }
   }
 
   @Test
   void storedLogsApplyEveryCommandKindOfThePreviousRelease() {
-    assertThat(storedLogs.stream().flatMap(log -> log.steps().stream()).filter(step -> !step.result().hasError()).map(step -> step.command().getBodyCase()).distinct())
+    assertThat(
+            storedLogs.stream()
+                .flatMap(log -> log.steps().stream())
+                .filter(step -> !step.result().hasError())
+                .map(step -> step.command().getBodyCase())
+                .distinct())
         .hasSize(PREVIOUS_COMMAND_KIND_COUNT);
   }
 
-  private static String describeDivergence(StoredRaftLog expected, StoredRaftLog actual, int index) throws IOException {
+  private static String describeDivergence(StoredRaftLog expected, StoredRaftLog actual, int index)
+      throws IOException {
     Multiset<String> expectedLines = formatSnapshot(expected.finalSnapshot());
     Multiset<String> actualLines = formatSnapshot(actual.finalSnapshot());
     return """
@@ -72,8 +80,15 @@ class StoredRaftLogTest {
         actual result: %s
         missing from the final snapshot: %s
         unexpected in the final snapshot: %s
-        """.formatted(storedLogs.indexOf(expected), index, expected.steps().get(index).command(), expected.steps().get(index).result(), actual.steps().get(index).result(),
-        Multisets.difference(expectedLines, actualLines), Multisets.difference(actualLines, expectedLines));
+        """
+        .formatted(
+            storedLogs.indexOf(expected),
+            index,
+            expected.steps().get(index).command(),
+            expected.steps().get(index).result(),
+            actual.steps().get(index).result(),
+            Multisets.difference(expectedLines, actualLines),
+            Multisets.difference(actualLines, expectedLines));
   }
 
   private static Multiset<String> formatSnapshot(ByteString snapshot) throws IOException {

@@ -232,7 +232,12 @@ final class ClientConnection extends Connection {
         address + ": " + reason + (mayRequireTls ? "; the peer may require TLS" : ""));
   }
 
+  /** Netty also wraps a socket error of the handshake, such as a reset, in an SSLException. */
   private static boolean isTlsRefusal(Throwable cause) {
+    Throwable rootCause = Throwables.getRootCause(cause);
+    if (rootCause instanceof IOException && !(rootCause instanceof SSLException)) {
+      return false;
+    }
     return Throwables.getCausalChain(cause).stream()
         .anyMatch(
             link -> link instanceof SSLException && !(link instanceof SslClosedEngineException));

@@ -23,6 +23,9 @@ import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -32,6 +35,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
@@ -136,6 +140,24 @@ class SecurityTest {
     assertDenied(network.createEndpoint(PLAINTEXT.withTls(trustsServer)), address, READ, "TLS");
     assertDenied(network.createEndpoint(PLAINTEXT.withTls(foreign)), address, READ, "TLS");
     assertThat(handledCount).hasValue(0);
+  }
+
+  /** The reset races with the client's write of its TLS hello, so the test repeats it. */
+  @Test
+  void connectionResetDuringHandshakeIsRetryable() throws IOException {
+    Endpoint client = network.createEndpoint(issueConfig(Role.WORKER));
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      for (int attempt = 0; attempt < 500; attempt++) {
+        CompletableFuture<?> call =
+            sendRequest(client, "127.0.0.1:" + listener.getLocalPort(), READ);
+        try (Socket socket = listener.accept()) {
+          socket.setSoLinger(true, 0);
+        }
+
+        RpcException failure = awaitFailure(call);
+        assertThat(failure.getCode()).as(failure.getMessage()).isEqualTo(ErrorCode.UNAVAILABLE);
+      }
+    }
   }
 
   @Test
