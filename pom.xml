@@ -574,6 +574,12 @@
     </profile>
     <!-- Adds source and Javadoc jars, for a deploy to a Maven repository. -->
     <profile>
+      <id>archive</id>
+      <modules>
+        <module>distribution</module>
+      </modules>
+    </profile>
+    <profile>
       <id>release</id>
       <build>
         <plugins>

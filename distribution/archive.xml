@@ -15,7 +15,7 @@
       </excludes>
     </fileSet>
     <fileSet>
-      <directory>${project.basedir}/src/main/jvm</directory>
+      <directory>${project.basedir}/../cli/src/main/jvm</directory>
       <outputDirectory>jvm</outputDirectory>
     </fileSet>
     <fileSet>
@@ -27,14 +27,26 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>examples/*.yaml</include>
+        <include>examples/src/main/**</include>
         <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>
-      <directory>${project.build.directory}/lib/sinks</directory>
+      <directory>${project.basedir}/../cli/target/lib/sinks</directory>
       <outputDirectory>lib/sinks</outputDirectory>
     </fileSet>
   </fileSets>
+  <files>
+    <file>
+      <source>${project.basedir}/../connectors/flink/target/epochlog-flink-${project.version}-shaded.jar</source>
+      <outputDirectory>flink</outputDirectory>
+    </file>
+    <file>
+      <source>${project.basedir}/../examples/target/epochlog-examples.jar</source>
+      <outputDirectory>examples</outputDirectory>
+    </file>
+  </files>
   <dependencySets>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>

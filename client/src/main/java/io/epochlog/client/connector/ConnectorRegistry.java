@@ -1,6 +1,7 @@
 package io.epochlog.client.connector;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.proto.ConnectorSpec;
@@ -16,11 +17,15 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
 /** The available types of sources and sinks, and the feature level at which they run. Immutable. */
 public final class ConnectorRegistry {
+  /** The source type of a job that Flink or an embedded writer writes. It has no factory. */
+  public static final String EXTERNAL_SOURCE_TYPE = "external";
+
   private final Map<String, SourceFactory> sourceFactories;
   private final Map<String, SinkFactory> sinkFactories;
   private final FeatureLevel featureLevel;
@@ -94,7 +99,11 @@ public final class ConnectorRegistry {
    * @throws InvalidOptionException for the key {@code type} if there is none
    */
   public SourceFactory getSourceFactory(String type) {
-    return getFactory(sourceFactories, "source type", type);
+    return getFactory(
+        sourceFactories,
+        "source type",
+        type,
+        Sets.union(sourceFactories.keySet(), Set.of(EXTERNAL_SOURCE_TYPE)));
   }
 
   /**
@@ -103,14 +112,14 @@ public final class ConnectorRegistry {
    * @throws InvalidOptionException for the key {@code type} if there is none
    */
   public SinkFactory getSinkFactory(String type) {
-    return getFactory(sinkFactories, "sink type", type);
+    return getFactory(sinkFactories, "sink type", type, sinkFactories.keySet());
   }
 
-  private static <T> T getFactory(Map<String, T> factories, String noun, String type) {
+  private static <T> T getFactory(
+      Map<String, T> factories, String noun, String type, Set<String> knownTypes) {
     T factory = factories.get(type.toLowerCase(Locale.ROOT));
     if (factory == null) {
-      throw new InvalidOptionException(
-          "type", Suggestions.describeUnknown(noun, type, factories.keySet()));
+      throw new InvalidOptionException("type", Suggestions.describeUnknown(noun, type, knownTypes));
     }
     return factory;
   }
