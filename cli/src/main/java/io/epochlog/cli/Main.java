@@ -19,6 +19,7 @@ import io.epochlog.cli.report.ReportCommand;
 import io.epochlog.cli.status.StatusCommand;
 import io.epochlog.cli.verify.VerifyCommand;
 import io.epochlog.core.text.Quantities;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
@@ -28,7 +29,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -157,8 +157,7 @@ public final class Main implements IVersionProvider {
 
   @Override
   public String[] getVersion() {
-    String version = Main.class.getPackage().getImplementationVersion();
-    return new String[] {"epochlog " + Objects.requireNonNullElse(version, "(unpackaged)")};
+    return new String[] {"epochlog " + NodeVersions.CURRENT.getRelease()};
   }
 
   private static Duration convertDuration(String text) {

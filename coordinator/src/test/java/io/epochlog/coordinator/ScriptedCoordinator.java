@@ -30,6 +30,7 @@ import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.NodeVersion;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
@@ -81,6 +82,7 @@ final class ScriptedCoordinator {
   private final Map<String, BlobHeartbeatRequest.Builder> liveBlobNodes = new TreeMap<>();
   private final Map<String, BlobHeartbeatResponse> blobReplies = new TreeMap<>();
   private final Map<String, PollAssignmentsResponse> assignments = new TreeMap<>();
+  private final Map<String, NodeVersion> workerVersions = new TreeMap<>();
   private long pollNumber = 1;
   private int entriesToRefuseCount;
   private boolean delivering;
@@ -133,7 +135,7 @@ final class ScriptedCoordinator {
       long metadataLimitBytes,
       FeatureLevel level) {
     if (level != FeatureLevel.LATEST) {
-      log.addMemberOfEarlierRelease();
+      log.setFollowerVersion(NodeVersions.resolveVersion(NodeVersion.getDefaultInstance()));
     }
     CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
     CoordinatorOptions options =
@@ -254,6 +256,10 @@ final class ScriptedCoordinator {
             .setFreeBytes(1L << 40)
             .setFullInventory(true));
     return getHeartbeat(nodeId);
+  }
+
+  void setWorkerVersion(String nodeId, NodeVersion version) {
+    workerVersions.put(nodeId, version);
   }
 
   void stopNode(String nodeId) {
@@ -412,7 +418,7 @@ final class ScriptedCoordinator {
               Request.newBuilder()
                   .setPollAssignments(
                       PollAssignmentsRequest.newBuilder()
-                          .setNodeVersion(NodeVersions.CURRENT)
+                          .setNodeVersion(workerVersions.getOrDefault(nodeId, NodeVersions.CURRENT))
                           .setWorker(getWorker(nodeId))))
           .thenAccept(response -> assignments.put(nodeId, response.getPollAssignments()));
       getAssignments(nodeId)

@@ -4,6 +4,7 @@ import io.epochlog.coordinator.consensus.ReplicatedLog;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.NodeVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,7 +16,7 @@ final class ScriptedLog implements ReplicatedLog {
   private final List<byte[]> undecidedEntries = new ArrayList<>();
   private boolean losingOutcomes;
   private boolean deposed;
-  private boolean hasEarlierRelease;
+  private List<NodeStatus> memberStatuses = List.of();
   private boolean lossAccepted;
   private long appliedIndex = 1;
   private CompletableFuture<Void> nextConfirmationDelay = CompletableFuture.completedFuture(null);
@@ -25,8 +26,15 @@ final class ScriptedLog implements ReplicatedLog {
   }
 
   /** Keeps a new cluster at the oldest feature level. */
-  void addMemberOfEarlierRelease() {
-    hasEarlierRelease = true;
+  void setFollowerVersion(NodeVersion version) {
+    memberStatuses =
+        List.of(
+            NodeStatus.newBuilder()
+                .setId("coordinator-1")
+                .setRole("coordinator")
+                .setState("up")
+                .setVersion(version)
+                .build());
   }
 
   void acceptLoss() {
@@ -96,8 +104,6 @@ final class ScriptedLog implements ReplicatedLog {
 
   @Override
   public List<NodeStatus> getMemberStatuses() {
-    return hasEarlierRelease
-        ? List.of(NodeStatus.newBuilder().setId("coordinator-1").build())
-        : local.getMemberStatuses();
+    return memberStatuses;
   }
 }

@@ -1,7 +1,6 @@
 package io.epochlog.cli.metrics;
 
 import com.google.common.base.Splitter;
-import io.epochlog.cli.status.StatusText;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -170,7 +169,7 @@ final class ClusterMetrics {
         "job_effective_cap_bytes",
         "The backlog cap, or the lower limit that disk space sets.",
         labels,
-        (double) StatusText.getEffectiveCapBytes(job));
+        (double) job.getEffectiveCapBytes());
     metrics.addGauge(
         "job_disk_used_bytes",
         "Bytes of one replica in the job's blobs.",

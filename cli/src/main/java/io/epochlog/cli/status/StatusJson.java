@@ -1,5 +1,6 @@
 package io.epochlog.cli.status;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.GetStatusResponse;
@@ -50,6 +51,8 @@ public final class StatusJson {
 
   private void writeCluster(GetStatusResponse status) {
     writeOptionalString("leader", status.getLeader());
+    json.writeStringProperty(
+        "feature_level", FeatureLevel.fromNumber(status.getFeatureLevel()).toString());
     json.writeNumberProperty("under_replicated_blobs", status.getUnderReplicatedBlobs());
     json.writeNumberProperty("unavailable_blobs", status.getUnavailableBlobs());
     json.writeNumberProperty("reduced_spread_blobs", status.getReducedSpreadBlobs());
@@ -68,6 +71,7 @@ public final class StatusJson {
     json.writeStringProperty("id", node.getId());
     json.writeStringProperty("role", node.getRole());
     json.writeStringProperty("state", node.getState());
+    writeOptionalString("version", node.getVersion().getRelease());
     writeOptionalString("health", node.getHealth());
     writeOptionalString("evidence", node.getEvidence());
     writeOptionalString("failure_domain", node.getFailureDomain());
@@ -95,7 +99,7 @@ public final class StatusJson {
     json.writeNumberProperty("backlog_bytes", job.getBacklogBytes());
     json.writeNumberProperty("backlog_cap_bytes", spec.getBacklogCapBytes());
     json.writeNumberProperty("retained_bytes", job.getRetainedBytes());
-    json.writeNumberProperty("effective_cap_bytes", StatusText.getEffectiveCapBytes(job));
+    json.writeNumberProperty("effective_cap_bytes", job.getEffectiveCapBytes());
     json.writeNumberProperty("disk_used_bytes", job.getDiskUsedBytes());
     json.writeNumberProperty("disk_share_bytes", job.getDiskShareBytes());
     writeOptionalString("disk_holder", job.getDiskHolder());

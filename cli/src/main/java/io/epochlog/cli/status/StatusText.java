@@ -5,9 +5,12 @@ import static io.epochlog.cli.common.Formats.formatCount;
 import static io.epochlog.cli.common.Formats.formatDuration;
 import static io.epochlog.cli.common.Formats.formatSingleLine;
 import static io.epochlog.cli.common.Formats.formatTime;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
 import io.epochlog.cli.common.TextTable;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.GetStatusResponse;
@@ -16,6 +19,8 @@ import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -66,12 +71,14 @@ public final class StatusText {
   /** Returns a table with one row for each node. */
   public static TextTable createNodeTable(List<NodeStatus> nodes) {
     TextTable table = new TextTable();
-    table.addRow("NODE", "STATE", "DOMAIN", "ADDRESS", "ACTORS", "USED", "FREE", "ERROR");
+    table.addRow(
+        "NODE", "STATE", "VERSION", "DOMAIN", "ADDRESS", "ACTORS", "USED", "FREE", "ERROR");
     for (NodeStatus node : nodes) {
       boolean isBlobNode = node.getRole().equals("blob");
       table.addRow(
           node.getId(),
           node.getState(),
+          formatOptional(node.getVersion().getRelease()),
           formatOptional(node.getFailureDomain()),
           formatOptional(node.getAddress()),
           node.getRole().equals("worker") ? node.getActorCount() : NO_VALUE,
@@ -89,13 +96,6 @@ public final class StatusText {
         : "unknown";
   }
 
-  /** Returns the backlog at which a job is throttled. An older leader reports only the cap. */
-  public static long getEffectiveCapBytes(JobStatus job) {
-    return job.hasEffectiveCapBytes()
-        ? job.getEffectiveCapBytes()
-        : job.getSpec().getBacklogCapBytes();
-  }
-
   private static String formatCluster(GetStatusResponse status) {
     String nodeCounts =
         Stream.of("coordinator", "blob", "worker")
@@ -104,12 +104,38 @@ public final class StatusText {
     TextTable facts =
         new TextTable()
             .addRow("nodes up", nodeCounts)
-            .addRow("replication", formatReplication(status));
+            .addRow("replication", formatReplication(status))
+            .addRow("version", formatVersions(status));
     addProblems(facts, "repair ", List.of(), status.getRepairError());
     Stream.of(status.getSpreadWarning(), status.getDiskWarning())
         .filter(warning -> !warning.isEmpty())
         .forEach(warning -> facts.addRow("warning", warning));
     return "Cluster: leader %s\n".formatted(status.getLeader()) + facts.formatRows(INDENT);
+  }
+
+  private static String formatVersions(GetStatusResponse status) {
+    Map<String, Long> nodeCountsByRelease =
+        status.getNodesList().stream()
+            .collect(
+                groupingBy(
+                    node -> node.hasVersion() ? node.getVersion().getRelease() : "unknown",
+                    TreeMap::new,
+                    counting()));
+    String releases =
+        nodeCountsByRelease.entrySet().stream()
+            .map(
+                entry ->
+                    "%s on %s/%s"
+                        .formatted(entry.getKey(), entry.getValue(), status.getNodesCount()))
+            .collect(joining(", "));
+    FeatureLevel level = FeatureLevel.fromNumber(status.getFeatureLevel());
+    return "%s nodes; feature level %s%s"
+        .formatted(
+            releases,
+            level,
+            level.isAtLeast(FeatureLevel.LATEST)
+                ? ""
+                : ", until 'epochlog cluster finalize-upgrade'");
   }
 
   private static String formatNodeCount(List<NodeStatus> nodes, String role) {
@@ -216,7 +242,7 @@ public final class StatusText {
   }
 
   private static String formatCap(JobStatus job) {
-    long capBytes = getEffectiveCapBytes(job);
+    long capBytes = job.getEffectiveCapBytes();
     String usage =
         "%s%% of %s%s"
             .formatted(

@@ -2,6 +2,7 @@ package io.epochlog.cli.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
@@ -21,9 +22,10 @@ class StatusFormatTest {
             Cluster: leader coordinator-1
               nodes up     coordinator 1/1, blob 0/1, worker 0/0
               replication  healthy: 12 blobs, none under-replicated
+              version      unknown on 2/2 nodes; feature level 0.3, until 'epochlog cluster finalize-upgrade'
 
-              NODE    STATE  DOMAIN  ADDRESS  ACTORS  USED  FREE  ERROR
-              blob-0  down   -       -        -       0 B   0 B   -
+              NODE    STATE  VERSION  DOMAIN  ADDRESS  ACTORS  USED  FREE  ERROR
+              blob-0  down   -        -       -        -       0 B   0 B   -
 
             Job card-events: running, generation 3, parallelism 8
               saved            20,600,000 rows through epoch 412, 50,000 rows/s
@@ -46,6 +48,19 @@ class StatusFormatTest {
 
     assertThat(StatusText.formatStatus(status.build()))
         .contains("UNAVAILABLE: 2 of 12 blobs", "BACKPRESSURED", "writer 4 and 395 more");
+  }
+
+  @Test
+  void showsTheFeatureLevelAndTheVersionOfEachNode() {
+    GetStatusResponse.Builder status =
+        createOutageStatus().setFeatureLevel(FeatureLevel.V0_4.getNumber());
+    status.getNodesBuilder(0).getVersionBuilder().setRelease("0.3.0");
+    status.getNodesBuilder(1).getVersionBuilder().setRelease("0.4.0");
+
+    assertThat(StatusText.formatStatus(status.build()))
+        .contains("0.3.0 on 1/2, 0.4.0 on 1/2 nodes; feature level 0.4\n", "blob-0  down   0.3.0");
+    assertThat(StatusJson.formatStatus(status.build()))
+        .contains("\"feature_level\":\"0.4\"", "\"version\":\"0.3.0\"", "\"version\":\"0.4.0\"");
   }
 
   @Test
@@ -136,6 +151,7 @@ class StatusFormatTest {
             .setGeneration(3)
             .setParallelism(8)
             .setCommittedEpoch(412)
+            .setEffectiveCapBytes(256 << 20)
             .setSavedRows(20_600_000)
             .setSavedRowsPerSecond(50_000)
             .setBacklogRows(900_000)
