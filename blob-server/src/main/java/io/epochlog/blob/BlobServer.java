@@ -181,7 +181,7 @@ public final class BlobServer {
   /** With a reused or duplicated address, one disk would otherwise count as two replicas. */
   private void checkReceiver(String expectedNodeId) {
     Replica self = identity.getNode();
-    if (!expectedNodeId.isEmpty() && !expectedNodeId.equals(self.getNodeId())) {
+    if (!expectedNodeId.equals(self.getNodeId())) {
       throw new RpcException(
           ErrorCode.UNAVAILABLE,
           "a request for %s reached %s at %s; give each blob node its own address"

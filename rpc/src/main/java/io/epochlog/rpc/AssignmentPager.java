@@ -34,12 +34,11 @@ public final class AssignmentPager {
   private final Set<Long> readerIds;
   private final PollAssignmentsResponse.Builder page = PollAssignmentsResponse.newBuilder();
   private final AssignmentIndex.Builder index = AssignmentIndex.newBuilder();
-  private long remainingBytes;
+  private long remainingBytes = PAGE_BYTES;
 
   private AssignmentPager(long termId, PollAssignmentsRequest poll) {
     AssignmentIndex received = poll.getReceived().getIndex();
-    remainingBytes = poll.hasReceived() ? PAGE_BYTES : Long.MAX_VALUE;
-    this.termId = poll.hasReceived() ? termId : 0;
+    this.termId = termId;
     readerIds = Set.copyOf(received.getReaderIdsList());
     int writerCount = Math.min(received.getWriterIdsCount(), received.getSplitCountsCount());
     for (int position = 0; position < writerCount; position++) {

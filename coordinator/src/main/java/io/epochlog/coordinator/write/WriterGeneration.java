@@ -142,7 +142,7 @@ final class WriterGeneration {
    * Advances the position of a writer whose segment was just accepted. A generation ends at the
    * first accepted cut that does not commit, so that position is always the last checkpoint's.
    *
-   * @return false if the segment starts elsewhere. Workers of earlier releases name no start.
+   * @return false if the segment starts elsewhere. The leader's warm-up names no start.
    */
   boolean tryAdvancePosition(ReportPhaseRequest report) {
     WriterPosition expected =

@@ -29,8 +29,8 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
   static final byte[] NO_ENVELOPE = new byte[0];
 
   /**
-   * Rises when nodes of two releases must not form one cluster, because the earlier would ignore
-   * fields that decide a result. A hello carries it as its call id, which earlier releases left 0.
+   * A hello carries this as its call id, which releases before 0.3.0 left 0. Later differences
+   * between releases are governed by the feature level.
    */
   static final long NODE_PROTOCOL_VERSION = 1;
 
@@ -120,7 +120,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
     return closed;
   }
 
-  /** Returns whether the peer, whose hello has been accepted, runs an earlier release. */
+  /** Returns whether the peer, whose hello has been accepted, runs a release before 0.3.0. */
   final boolean isPeerOutdated() {
     return peerProtocolVersion < NODE_PROTOCOL_VERSION;
   }
@@ -129,7 +129,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter implements Messag
     return new RpcException(
         ErrorCode.PERMISSION_DENIED,
         peerName
-            + " runs an earlier release of epochlog, and releases cannot be mixed; stop the cluster, upgrade every node, and start it");
+            + " runs a release of epochlog before 0.3.0, which this release does not support; upgrade it (docs/upgrading.md)");
   }
 
   final OutboundMessage createHello() {

@@ -8,14 +8,12 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.tls.Identity;
-import io.epochlog.rpc.tls.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -164,10 +162,7 @@ final class ServerConnection extends Connection {
       throw new RpcException(
           ErrorCode.INVALID_ARGUMENT, "unknown request type; the server may be an older version");
     }
-    // Applications and command lines of earlier releases are still served.
-    if (isPeerOutdated()
-        && Stream.of(Role.WRITER, Role.ADMINISTRATOR, Role.INSPECTOR)
-            .noneMatch(role -> role.maySend(request.getBodyCase()))) {
+    if (isPeerOutdated()) {
       payload.release();
       throw createOutdatedPeerError("the sender of " + request.getBodyCase());
     }

@@ -27,13 +27,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The peer is a socket that sends the hello of an earlier release. */
+/** The peer is a socket that sends the hello of release 0.2.0. */
 @Timeout(60)
 class MixedReleasesTest {
   @AutoClose private final LoopbackNetwork network = new LoopbackNetwork();
 
   @Test
-  void refusesAServerOfAnEarlierRelease() throws IOException {
+  void refusesAServerOfAnUnsupportedRelease() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       CompletableFuture<Reply> reply =
           sendRequest(
@@ -41,13 +41,14 @@ class MixedReleasesTest {
       try (Socket socket = listener.accept()) {
         writeMessage(socket, MessageType.HELLO, PLAINTEXT.clusterId().getBytes(UTF_8));
 
-        assertThatThrownBy(reply::join).hasMessageContaining("runs an earlier release");
+        assertThatThrownBy(reply::join)
+            .hasMessageContaining("runs a release of epochlog before 0.3.0");
       }
     }
   }
 
   @Test
-  void refusesAWorkerOfAnEarlierReleaseAndServesAnApplication() throws IOException {
+  void refusesAWorkerAndAnApplicationOfAnUnsupportedRelease() throws IOException {
     String address = startServer(network.createEndpoint(PLAINTEXT), ECHO);
     Request poll =
         Request.newBuilder()
@@ -59,10 +60,11 @@ class MixedReleasesTest {
 
       writeMessage(socket, MessageType.REQUEST, poll.toByteArray());
       assertThat(Response.parseFrom(readMessage(socket)).getError().getMessage())
-          .contains("the sender of POLL_ASSIGNMENTS runs an earlier release");
+          .contains("the sender of POLL_ASSIGNMENTS runs a release of epochlog before 0.3.0");
 
       writeMessage(socket, MessageType.REQUEST, APPEND.toByteArray());
-      assertThat(Response.parseFrom(readMessage(socket)).hasError()).isFalse();
+      assertThat(Response.parseFrom(readMessage(socket)).getError().getMessage())
+          .contains("the sender of APPEND_BLOB runs a release of epochlog before 0.3.0");
     }
   }
 

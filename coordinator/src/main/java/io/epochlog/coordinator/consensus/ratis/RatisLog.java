@@ -25,7 +25,6 @@ import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.MemberReport;
 import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RaftRequest;
@@ -65,11 +64,6 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
-
-  /**
-   * Below half of the election timeout of a member of an earlier version, which sends no reports.
-   */
-  private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(170);
 
   private record Leadership(LeaderSession session, LeadershipConfirmer confirmer) {}
 
@@ -321,20 +315,6 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     }
   }
 
-  /** Keeps followers that send no reports from starting elections, for as long as there are any. */
-  private void sendFrequentHeartbeats(LeaderSession session) {
-    List<NodeId> silentPeers =
-        membership.getPeers().stream()
-            .filter(
-                peer -> monitor.findReport(peer).filter(MemberReport::hasNetworkDelay).isEmpty())
-            .toList();
-    if (session.isCurrent() && !silentPeers.isEmpty()) {
-      loop.schedule(
-          HEARTBEAT_INTERVAL, () -> stopSignal.runStep(() -> sendFrequentHeartbeats(session)));
-      silentPeers.forEach(peer -> transport.getLink(peer).sendHeartbeat(Duration.ZERO));
-    }
-  }
-
   private void stopLeading() {
     Leadership ended = leadership;
     if (ended != null) {
@@ -529,7 +509,6 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
                 new LeadershipConfirmer(
                     term, firstEntry.getIndex(), membership, peers, commitIndex));
         getStateMachine().startLeading();
-        sendFrequentHeartbeats(session);
       }
     }
 

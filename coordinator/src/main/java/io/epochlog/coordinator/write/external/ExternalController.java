@@ -153,13 +153,7 @@ public final class ExternalController {
   /** Starts an attempt. The same entry records its first blob, which saves the writer a commit. */
   public CompletableFuture<OpenWriterResponse> openWriter(
       OpenWriterRequest request, BlobService blobs) {
-    require(
-        request.getPreparesCheckpoints()
-            || log.getAttempts().estimateHeapBytes() < MAX_ATTEMPT_HEAP_BYTES,
-        ErrorCode.FAILED_PRECONDITION,
-        "the uncommitted writer attempts of job %s fill %d MiB of the coordinator's heap; upgrade the Flink sink or the client library, whose failed attempts are then discarded",
-        log.getSpec().getName(),
-        MAX_ATTEMPT_HEAP_BYTES >> 20);
+
     owners.acquireLease(request);
     List<ReplicaSet> replicaSets =
         blobs.reserveReplicas(List.of(BlobConstraint.getDefaultInstance()));
