@@ -38,7 +38,7 @@ final class CoordinatorHost extends SimulatedHost {
             payload.release();
             throw new RpcException(ErrorCode.UNAVAILABLE, "the connection was reset");
           }
-          return coordinator.handleRequest(request, payload);
+          return coordinator.handleRequest(world.getReleases().convertRequest(request), payload);
         });
   }
 

@@ -19,6 +19,8 @@ enum Scenario {
   STALE_ANSWERS(FaultModel.STALE_ANSWERS, false),
   EXTERNAL_STALE_ANSWERS(FaultModel.STALE_ANSWERS, true),
   RESTORES(FaultModel.RESTORES, false),
+  UPGRADE(FaultModel.UPGRADE, false),
+  EXTERNAL_UPGRADE(FaultModel.UPGRADE, true),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -30,6 +32,7 @@ enum Scenario {
     WORKER_SHORTAGE(4_500_000_000L),
     SPARSE_JOB(5_000_000_000L),
     STALE_ANSWERS(6_000_000_000L),
+    UPGRADE(7_000_000_000L),
     RAFT(9_000_000_000L),
     RESTORES(10_000_000_000L);
 

@@ -71,6 +71,7 @@ final class Simulation {
   private final @Nullable BlobNodeFaults blobNodeFaults;
   private final @Nullable WorkerFaults workerFaults;
   private final @Nullable SparseJobFaults sparseJobFaults;
+  private final @Nullable UpgradeFaults upgradeFaults;
   private boolean offering = true;
 
   private Simulation(World world, Scenario scenario, long seed) {
@@ -86,7 +87,8 @@ final class Simulation {
     hasExternalCheckpoints = scenario.hasExternalCheckpoints();
     this.world = world;
     draws = world.getDraws();
-    hasInfrastructureFaults = hasLastingFault || hasStaleAnswers || draws.drawChance(0.85);
+    hasInfrastructureFaults =
+        hasLastingFault || hasStaleAnswers || model == FaultModel.UPGRADE || draws.drawChance(0.85);
     if (hasSparseJob) {
       cluster = SparseJobFaults.createCluster(world, seed);
     } else if (hasWorkerFaults) {
@@ -127,6 +129,7 @@ final class Simulation {
       world.addObserver(new HistoricalReadsObeyBudget(world));
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
+    upgradeFaults = model == FaultModel.UPGRADE ? new UpgradeFaults(world, cluster, admin) : null;
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
     workerFaults =
         hasWorkerFaults ? new WorkerFaults(seed, hasWorkerShortage, world, cluster, admin) : null;
@@ -297,6 +300,10 @@ final class Simulation {
     if (hasTemporaryRestores) {
       faults.addAll(jobFaults.listTemporaryRestores());
     }
+    if (upgradeFaults != null) {
+      faults.addAll(upgradeFaults.listFaults());
+      upgradeFaults.scheduleNextStep();
+    }
     FaultInjector injector = new FaultInjector(world, faults);
     world
         .getCluster()
@@ -309,6 +316,9 @@ final class Simulation {
     injector.scheduleNextFault();
     world.getCluster().runUntil(() -> world.getViolation() != null, draws.drawMillis(5000, 30_000));
     injector.stopFaults();
+    if (upgradeFaults != null) {
+      upgradeFaults.endFaults();
+    }
     delayedRemovals.stopCommands();
     jobFaults.endBackgroundFaults();
     infrastructure.endBackgroundFaults();

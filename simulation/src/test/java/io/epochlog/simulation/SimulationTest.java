@@ -66,7 +66,7 @@ class SimulationTest {
       case WORKER_FAULT -> LongStream.range(0, WorkerFaults.getKindCount());
       case WORKER_SHORTAGE -> LongStream.range(0, 1);
       case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());
-      case RESTORES, STALE_ANSWERS -> LongStream.range(0, 30);
+      case RESTORES, STALE_ANSWERS, UPGRADE -> LongStream.range(0, 30);
       case RAFT -> LongStream.range(0, 100);
     };
   }

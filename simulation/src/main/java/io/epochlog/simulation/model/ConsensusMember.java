@@ -96,7 +96,7 @@ public final class ConsensusMember implements ReplicatedLog {
 
   @Override
   public List<NodeStatus> getMemberStatuses() {
-    return List.of();
+    return world.getReleases().describeCoordinators();
   }
 
   boolean isReachable() {

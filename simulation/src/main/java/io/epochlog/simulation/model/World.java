@@ -26,6 +26,7 @@ public final class World {
   private final Map<String, SimulatedJob> jobsByLogId = new LinkedHashMap<>();
   private final Map<String, SimulatedJob> temporaryJobsByLogId = new LinkedHashMap<>();
   private final Map<String, SimulatedDisk> disksByNodeId = new LinkedHashMap<>();
+  private final NodeReleases releases = new NodeReleases();
   private @Nullable String violation;
 
   /** Creates a world without nodes or jobs. */
@@ -36,6 +37,10 @@ public final class World {
 
   public FakeCluster getCluster() {
     return cluster;
+  }
+
+  public NodeReleases getReleases() {
+    return releases;
   }
 
   public Draws getDraws() {
