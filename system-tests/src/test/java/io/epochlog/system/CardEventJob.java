@@ -9,12 +9,14 @@ import io.epochlog.cli.verify.DigestChecker;
 import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TableChecker;
+import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** An endless job of benchmark rows with 400 actors, whose sinks can be checked at any point. */
 public final class CardEventJob {
@@ -66,6 +68,16 @@ public final class CardEventJob {
   /** Submits the job, and waits until every sink has committed rows. */
   public CardEventJob(TestCluster cluster, long rowsPerSecond, TestSink... sinks)
       throws IOException {
+    this(cluster, rowsPerSecond, cluster.getAdmin()::submitJob, sinks);
+  }
+
+  /** {@code submitter} submits the request, or {@code job.yaml} in the cluster's directory. */
+  public CardEventJob(
+      TestCluster cluster,
+      long rowsPerSecond,
+      Consumer<SubmitJobRequest> submitter,
+      TestSink... sinks)
+      throws IOException {
     this.cluster = cluster;
     this.sinks = List.of(sinks);
     job =
@@ -88,7 +100,7 @@ public final class CardEventJob {
                     startMillis),
                 "sinks",
                 Lists.transform(this.sinks, TestSink::createJobFields)));
-    cluster.getAdmin().submitJob(job.request());
+    submitter.accept(job.request());
     cluster.waitForJob(
         "rows in every sink",
         status -> status.getSinksList().stream().allMatch(sink -> sink.getCommittedRows() > 0));
