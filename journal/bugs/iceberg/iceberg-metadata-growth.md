@@ -24,7 +24,7 @@ A copy made by `register_table` shares the UUID, and its sink deleted the origin
 | A sink's raise replaced a user's higher retention, or its removal, or another sink's raise | A REST catalog applies properties unconditionally | Sinks leave the user's property alone. Theirs has the number in its key, and the highest counts. |
 | After a rollback of other writers' commits, a paused sink stopped with "cannot determine" | The recorded progress counted only for descendants of its snapshot | It counts for every snapshot that shares an ancestor with that one, unless a commit of the sink or a cherry-pick lies between. |
 
-**Not fixable.** `register_table` writes only the new catalog's entry, so a copy without commits leaves nothing that the original's sink could read. It is a catalog backup, and outlasts the retention no better. A paused sink of another cluster may not write the table, and has no other way to its sinks. The expected failure is `MetadataCleanerTest.keepsTheFileOfARegisteredCopyWithoutACommit`.
+**Not fixable.** `register_table` writes only the new catalog's entry, so a copy without commits leaves nothing that the original's sink could read. It is a catalog backup, and outlasts the retention no better. A paused sink of another cluster may not write the table, and has no other way to its sinks. The expected failure is `MetadataCleanerTest.keepsTheFileOfARegisteredCopyWithoutACommit`, which [became an assumption](iceberg-takeover-race.md).
 
 **The default loses no row.** Only metadata files are deleted, and the newest one has every snapshot that no user has expired. `MetadataCleanerTest.keepsTheRowsOfADeletedMetadataFileReadable` recovers a copy from it. Earlier releases deleted these files too, after 100 commits.
 

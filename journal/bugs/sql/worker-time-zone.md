@@ -14,3 +14,5 @@
 `DateStyle` must stay, because the driver closes a session with another output format. The date order therefore comes from `pg_db_role_setting`. So does the zone under GSS encryption or a user's socket factory, where the message cannot be filtered.
 
 **The same kind elsewhere.** SQL is built with `formatted`, whose `%d` uses the digits of the default locale, so the process now sets `Locale.ROOT`. The locale also selects the encoding of file names, and `TZ` selects SQLite's `localtime`. The launcher sets `LC_ALL=C.UTF-8` and removes `TZ`, which leaves the zone of the machine that holds the SQLite file. `TZ=UTC` would have changed what `localtime` means for every existing user.
+
+**A wrong guess.** Filtering alone seemed enough behind PgBouncer. But it gives a client the zone of the pool's first session, so a later `ALTER ROLE` had no effect. The sink therefore also applies a zone from `pg_db_role_setting` itself, unless the URL's `options` set one.

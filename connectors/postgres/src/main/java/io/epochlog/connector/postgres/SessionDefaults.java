@@ -54,19 +54,29 @@ final class SessionDefaults {
    * Restores what the startup message has overridden. The driver requires the ISO output format.
    */
   static void restoreSettings(Connection connection, String url) throws SQLException {
+    Properties parsed = requireNonNull(Driver.parseURL(url, null));
+    String urlOptions =
+        parsed.getProperty(PGProperty.OPTIONS.getName(), "").toLowerCase(Locale.ROOT);
+    if (!urlOptions.contains("datestyle=")) {
+      restoreDateOrder(connection);
+    }
+    Optional<String> zone = readSetting(connection, "timezone");
+    // A pooler keeps the zone of its first session, which may precede the setting.
+    if (mayBypassStartupFilter(parsed) || (zone.isPresent() && !urlOptions.contains("timezone="))) {
+      applySetting(connection, "timezone", zone.orElse("UTC"));
+    }
+  }
+
+  private static void restoreDateOrder(Connection connection) throws SQLException {
     String dateStyle = readSetting(connection, "datestyle").orElse("").toLowerCase(Locale.ROOT);
     Matcher order =
         DATE_ORDER_PATTERN.matcher(dateStyle.contains("german") ? dateStyle + ", dmy" : dateStyle);
     if (order.find()) {
       applySetting(connection, "datestyle", "ISO, " + order.group());
     }
-    if (mayBypassStartupFilter(url)) {
-      applySetting(connection, "timezone", readSetting(connection, "timezone").orElse("UTC"));
-    }
   }
 
-  private static boolean mayBypassStartupFilter(String url) {
-    Properties parsed = requireNonNull(Driver.parseURL(url, null));
+  private static boolean mayBypassStartupFilter(Properties parsed) {
     return PGProperty.SOCKET_FACTORY.isPresent(parsed)
         || String.valueOf(PGProperty.GSS_ENC_MODE.getOrDefault(parsed))
             .matches("(?i)prefer|require");

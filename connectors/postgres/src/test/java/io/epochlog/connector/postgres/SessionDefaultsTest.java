@@ -1,11 +1,13 @@
 package io.epochlog.connector.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -64,11 +66,7 @@ final class SessionDefaultsTest extends PostgresFixture {
         "sslmode=require&channelBinding=require"
       })
   void usesTheZoneOfTheServerOverTls(String parameters) throws Exception {
-    server.executeSql(
-        "COPY (SELECT WHERE false) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt'");
-    server.executeSql("ALTER SYSTEM SET ssl = on");
-    server.stop();
-    server.start();
+    enableTls();
 
     openDriver(options.withOption("url", server.getUrl() + "?" + parameters), 1)
         .addRow(0, 1)
@@ -111,6 +109,56 @@ final class SessionDefaultsTest extends PostgresFixture {
     openDriver(options, 1).addRow(0, 1).commitRows();
 
     assertThat(queryColumn(server, "SELECT day FROM events")).containsExactly("2026-02-01");
+  }
+
+  @Test
+  void usesAZoneThatTheRoleGainedAfterThePoolerConnected(@TempDir Path directory) throws Exception {
+    PgBouncer pooler = closeAfterTest(new PgBouncer(directory, server, "pool_mode = session"));
+    openDriver(createOptions(pooler.getPort()), 1).close();
+    server.executeSql("ALTER ROLE postgres SET timezone = 'Africa/Lagos'");
+
+    openDriver(createOptions(pooler.getPort()), 2).addRow(0, 1).commitRows();
+
+    assertThat(readZones()).containsExactly("Africa/Lagos");
+  }
+
+  @Test
+  void prefersTheSettingsInTheUrl() throws Exception {
+    server.executeSql(
+        "ALTER ROLE loader SET timezone = 'Africa/Lagos'; ALTER ROLE loader SET datestyle = 'MDY'");
+    String url = server.getUrl() + "?options=-c%20TimeZone=America/Lima%20-c%20DateStyle=DMY";
+
+    openDriver(options.withOption("url", url), 1).addRow(0, 1).commitRows();
+
+    assertThat(queryColumn(server, "SELECT zone || ' ' || day FROM events"))
+        .containsExactly("America/Lima 2026-02-01");
+  }
+
+  @Test
+  void verifiesTheCertificateAndTheHostNameOfAFilteredSocket(@TempDir Path directory)
+      throws Exception {
+    enableTls();
+    Path certificate = directory.resolve("root.crt");
+    String url = server.getUrl() + "?sslmode=verify-full&sslrootcert=" + certificate;
+
+    assertThatThrownBy(() -> openDriver(options.withOption("url", url), 1))
+        .hasMessageContaining("Could not open SSL root certificate file");
+    Files.write(certificate, queryColumn(server, "SELECT pg_read_file('server.crt')"));
+    assertThatThrownBy(() -> openDriver(options.withOption("url", url), 1))
+        .hasMessageContaining("hostname 127.0.0.1 could not be verified");
+    openDriver(options.withOption("url", url.replace("127.0.0.1", "localhost")), 1)
+        .addRow(0, 1)
+        .commitRows();
+
+    assertThat(readZones()).containsExactly("Europe/Berlin");
+  }
+
+  private void enableTls() throws Exception {
+    server.executeSql(
+        "COPY (SELECT WHERE false) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout server.key -out server.crt'");
+    server.executeSql("ALTER SYSTEM SET ssl = on");
+    server.stop();
+    server.start();
   }
 
   private List<String> readZones() throws SQLException {
