@@ -36,6 +36,8 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -126,6 +128,15 @@ public final class KafkaTopic implements AutoCloseable {
       }
     }
     return records;
+  }
+
+  /** Limits the fetches of {@code clientId} from all topics of the cluster. */
+  public void setFetchQuota(String clientId, double bytesPerSecond)
+      throws ExecutionException, InterruptedException {
+    ClientQuotaEntity client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
+    ClientQuotaAlteration.Op limit =
+        new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond);
+    admin.alterClientQuotas(List.of(new ClientQuotaAlteration(client, List.of(limit)))).all().get();
   }
 
   /** Sets a consumer group's offset in one partition. */

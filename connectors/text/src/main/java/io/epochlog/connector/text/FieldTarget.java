@@ -19,6 +19,9 @@ public sealed interface FieldTarget {
   /** The whole value goes to one column. */
   record Leaf(int column) implements FieldTarget {}
 
+  /** The value is discarded, and {@code listener} runs if the field exists, even as null. */
+  record Presence(Runnable listener) implements FieldTarget {}
+
   /** The value is read once for each of {@code targets}. */
   record Multiple(List<FieldTarget> targets) implements FieldTarget {}
 

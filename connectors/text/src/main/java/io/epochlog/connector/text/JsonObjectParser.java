@@ -90,6 +90,10 @@ public final class JsonObjectParser {
   private void parseTarget(RowBuilder row, FieldTarget target, int depth) {
     switch (target) {
       case FieldTarget.Ignored _ -> reader.skipValue(depth);
+      case FieldTarget.Presence(Runnable listener) -> {
+        listener.run();
+        reader.skipValue(depth);
+      }
       case FieldTarget.Container container -> parseContainer(row, container, depth + 1);
       case FieldTarget.Leaf(int column) -> parseColumn(row, column, depth);
       case FieldTarget.Multiple(List<FieldTarget> targets) -> {

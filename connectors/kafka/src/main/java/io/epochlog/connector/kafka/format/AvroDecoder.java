@@ -104,6 +104,12 @@ final class AvroDecoder implements PayloadDecoder {
   }
 
   private ValueReader createReader(Schema type, FieldTarget target) {
+    if (target instanceof FieldTarget.Presence(Runnable listener)) {
+      return (input, _) -> {
+        listener.run();
+        input.skipValue(type, 0);
+      };
+    }
     if (type.getType() == Schema.Type.NULL) {
       return (_, _) -> {};
     }
@@ -115,7 +121,7 @@ final class AvroDecoder implements PayloadDecoder {
       return (input, row) -> branches[input.readIndex(branches.length)].readValue(input, row);
     }
     return switch (target) {
-      case FieldTarget.Ignored _ -> (input, _) -> input.skipValue(type, 0);
+      case FieldTarget.Ignored _, FieldTarget.Presence _ -> (input, _) -> input.skipValue(type, 0);
       case FieldTarget.Leaf(int column) -> new ColumnReader(type, column);
       case FieldTarget.Multiple(List<FieldTarget> targets) -> createRepeatedReader(type, targets);
       case FieldTarget.Container container ->

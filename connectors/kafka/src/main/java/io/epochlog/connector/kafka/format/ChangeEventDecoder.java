@@ -20,10 +20,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Converts Debezium's change events in any format. It reads each event twice: for its operation and
- * old key, and then for the part that the operation needs. Not thread-safe.
+ * Converts Debezium's change events in any format. It reads each event twice: for its operation,
+ * old key and field names, and then for the part that the operation needs. Not thread-safe.
  */
 final class ChangeEventDecoder {
   private static final byte[] STRING_CONVERTER_PREFIX = "Struct{".getBytes(StandardCharsets.UTF_8);
@@ -81,7 +82,14 @@ final class ChangeEventDecoder {
     summaries =
         format.createValueDecoder(
             scratchSchema,
-            selectFields(Map.of("op", new FieldTarget.Leaf(operationColumn), "before", key)));
+            selectFields(
+                Map.of(
+                    "op",
+                    new FieldTarget.Leaf(operationColumn),
+                    "before",
+                    key,
+                    "after",
+                    fieldHistories.getPresenceTarget())));
     // By default Debezium fills the other required fields of a deleted row with zeros.
     oldRows = createRowDecoder(schema, format, "before", hasSchemaKey ? key : row);
     newRows = createRowDecoder(schema, format, "after", row);
@@ -118,7 +126,19 @@ final class ChangeEventDecoder {
     } catch (InputException | InvalidValueException e) {
       output.removeRows(firstRow, output.getRowCount());
       throw new InputException(String.valueOf(e.getMessage()));
+    } catch (DecoderUnavailableException e) {
+      output.removeRows(firstRow, output.getRowCount());
+      throw e;
     }
+  }
+
+  /** Returns null for an event without a new row. */
+  @Nullable EventFields findEventFields(SourceRecord record) {
+    String operation = readSummary(record);
+    return switch (operation) {
+      case "r", "c", "u" -> fieldHistories.describeEvent(record, operation);
+      default -> null;
+    };
   }
 
   /** Returns whether the key of a tombstone gives the schema's key. */
@@ -161,6 +181,7 @@ final class ChangeEventDecoder {
 
   /** Reads the old key into {@link #scratch}, and returns the operation. */
   private String readSummary(SourceRecord record) {
+    fieldHistories.beginEvent();
     scratch.clear();
     RowBuilder row = scratch.beginRow();
     decodeValue(summaries, row, record);

@@ -141,7 +141,7 @@ final class ConnectJsonDecoder implements PayloadDecoder {
   /** Columns whose type the envelope does not state are read as if it had no schema. */
   private void assignDecoders(JsonObjectParser parser, FieldTarget current, JsonNode type) {
     switch (current) {
-      case FieldTarget.Ignored _ -> {}
+      case FieldTarget.Ignored _, FieldTarget.Presence _ -> {}
       case FieldTarget.Leaf(int column) ->
           parser.setDecoder(column, findValueDecoder(column, type));
       case FieldTarget.Multiple(List<FieldTarget> parts) ->

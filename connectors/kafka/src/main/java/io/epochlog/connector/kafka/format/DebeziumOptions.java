@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasHexBytes whether binary values are hexadecimal instead of base64, or null if unknown
  * @param trustsBefore whether {@code before} holds real values outside the table's key
  * @param trustsNulls whether a null in one of the {@link NullToastFields} is a real null
- * @param absentColumns may be absent from streamed events although the snapshot had them
+ * @param absentColumns are null in an event that lacks their fields
  */
 record DebeziumOptions(
     Map<String, Integer> scalesByColumn,

@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A record cannot be decoded now, through no fault of its own, as while its schema is being
- * fetched. It is converted again later, and is never skipped or made a dead letter.
+ * A record's outcome cannot be decided now, as while its schema is being fetched. Its partition
+ * waits, and the record is converted again later.
  */
 public final class DecoderUnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1L;
@@ -20,7 +20,7 @@ public final class DecoderUnavailableException extends RuntimeException {
    * @param failure the error for the status, or null while no attempt has failed
    * @param retrySignal completes, normally or not, when the record is to be converted again
    */
-  DecoderUnavailableException(@Nullable String failure, CompletableFuture<?> retrySignal) {
+  public DecoderUnavailableException(@Nullable String failure, CompletableFuture<?> retrySignal) {
     super(failure, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.retrySignal = retrySignal;
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the saved change events of one partition show about its columns. It is part of the split's
@@ -13,6 +14,7 @@ public final class FieldHistory {
   private final BitSet snapshotColumns = new BitSet();
   private final BitSet largeColumns = new BitSet();
   private boolean hasOldRows;
+  private EventFields.@Nullable LaterEvents laterEvents;
 
   /** Adds what {@link #writeFields} has written. */
   public void readFields(CodedInputStream input) throws IOException {
@@ -50,5 +52,14 @@ public final class FieldHistory {
 
   void setHasOldRows(boolean value) {
     hasOldRows = value;
+  }
+
+  /** Enables the check of absent fields, which a scan for keys does not need. It is not stored. */
+  public void setLaterEvents(EventFields.LaterEvents events) {
+    laterEvents = events;
+  }
+
+  EventFields.@Nullable LaterEvents getLaterEvents() {
+    return laterEvents;
   }
 }

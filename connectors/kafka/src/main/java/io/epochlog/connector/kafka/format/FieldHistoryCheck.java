@@ -1,13 +1,13 @@
 package io.epochlog.connector.kafka.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochlog.connector.text.FieldNames;
+import com.google.common.base.Suppliers;
+import com.google.common.primitives.Longs;
+import io.epochlog.connector.text.FieldMapping;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
-import io.epochlog.connector.text.JsonText;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -18,13 +18,16 @@ import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Rejects a null that earlier events of its partition make doubtful: Debezium streams no generated
- * column, and sends an unchanged TOAST value of some types as null. Not thread-safe.
+ * Rejects a null that may not be the source's value: Debezium streams no generated column, and
+ * sends an unchanged TOAST value of some types as null. Not thread-safe.
  */
 final class FieldHistoryCheck {
   /** PostgreSQL moves values out of a row of 2 kB, and an int[] has 2 bytes of JSON for 4. */
@@ -35,10 +38,14 @@ final class FieldHistoryCheck {
 
   private static final Pattern BASE64_PATTERN = Pattern.compile("[\\w+/=-]+");
   private static final int BEFORE_COLUMN = 0;
-  private static final int AFTER_COLUMN = 1;
+  private static final int LSN_COLUMN = 1;
+  private static final int TIME_COLUMN = 2;
   private static final Schema EVENT_SCHEMA =
       new Schema(
-          List.of(new Column("before", ColumnType.JSON), new Column("after", ColumnType.JSON)),
+          List.of(
+              new Column("before", ColumnType.JSON),
+              new Column("lsn", ColumnType.JSON),
+              new Column("ts_ms", ColumnType.JSON)),
           List.of());
 
   private final Schema schema;
@@ -46,6 +53,10 @@ final class FieldHistoryCheck {
   private final List<SourceColumn> columns = new ArrayList<>();
   private final RowBatch event = new RowBatch(EVENT_SCHEMA);
   private final PayloadDecoder events;
+  private final FieldTarget presenceTarget;
+
+  /** The columns whose fields the new row of the current event has. */
+  private final BitSet presentColumns = new BitSet();
 
   /** A column that reads the field {@code fieldName} of the source's row, or a part of it. */
   private record SourceColumn(int index, String fieldName) {}
@@ -58,19 +69,77 @@ final class FieldHistoryCheck {
             EVENT_SCHEMA,
             ChangeEventDecoder.selectFields(
                 Map.of(
-                    "before", new FieldTarget.Leaf(BEFORE_COLUMN),
-                    "after", new FieldTarget.Leaf(AFTER_COLUMN))));
+                    "before",
+                    new FieldTarget.Leaf(BEFORE_COLUMN),
+                    "source",
+                    ChangeEventDecoder.selectFields(
+                        Map.of(
+                            "lsn",
+                            new FieldTarget.Leaf(LSN_COLUMN),
+                            "ts_ms",
+                            new FieldTarget.Leaf(TIME_COLUMN))))));
     for (int index = 0; index < schema.getColumnCount(); index++) {
-      List<FieldPath.Step> steps =
-          PlaceholderCheck.findStepsInRow(format.getMapping().getPath(schema.getColumn(index)));
+      String name = findFieldName(format.getMapping().getPath(schema.getColumn(index)));
       // Protobuf does not distinguish a null field from an absent one.
-      if (steps != null
-          && !steps.isEmpty()
-          && steps.getFirst() instanceof FieldPath.Name(String name)
-          && format.getValueFormat() != RecordFormat.ValueFormat.PROTOBUF) {
+      if (name != null && format.getValueFormat() != RecordFormat.ValueFormat.PROTOBUF) {
         columns.add(new SourceColumn(index, name));
       }
     }
+    presenceTarget =
+        columns.isEmpty() ? FieldTarget.IGNORED : createPresenceTarget(format.getMapping());
+  }
+
+  private FieldTarget createPresenceTarget(FieldMapping mapping) {
+    Map<String, FieldTarget> fields = new LinkedHashMap<>();
+    Map<String, BitSet> columnsByField = new LinkedHashMap<>();
+    columns.forEach(
+        column ->
+            columnsByField
+                .computeIfAbsent(column.fieldName(), _ -> new BitSet())
+                .set(column.index()));
+    columnsByField.forEach(
+        (name, indexes) ->
+            fields.put(name, new FieldTarget.Presence(() -> presentColumns.or(indexes))));
+    // An ignored field must not match a column's by a similar name.
+    for (FieldPath path : mapping.ignoredPaths()) {
+      String name = findFieldName(path);
+      if (name != null) {
+        fields.putIfAbsent(name, FieldTarget.IGNORED);
+      }
+    }
+    return ChangeEventDecoder.selectFields(fields);
+  }
+
+  private static @Nullable String findFieldName(FieldPath path) {
+    List<FieldPath.Step> steps = PlaceholderCheck.findStepsInRow(path);
+    return steps != null
+            && !steps.isEmpty()
+            && steps.getFirst() instanceof FieldPath.Name(String name)
+        ? name
+        : null;
+  }
+
+  /**
+   * Returns the target that must read each event's {@code after}, following {@link #beginEvent}.
+   */
+  FieldTarget getPresenceTarget() {
+    return presenceTarget;
+  }
+
+  void beginEvent() {
+    presentColumns.clear();
+  }
+
+  /** Describes the current event, whose field {@code op} is {@code operation}. */
+  EventFields describeEvent(SourceRecord record, String operation) {
+    RowBatch source = readEvent(record);
+    return new EventFields(
+        record.getPartition(),
+        record.getOffset(),
+        findNumber(source.getColumn(LSN_COLUMN)),
+        findNumber(source.getColumn(TIME_COLUMN)),
+        operation.equals("r"),
+        (BitSet) presentColumns.clone());
   }
 
   /**
@@ -84,8 +153,8 @@ final class FieldHistoryCheck {
     int row = output.getRowCount() - 1;
     boolean isSnapshot = operation.equals("r");
     boolean isUpdate = operation.equals("u");
+    checkAbsentFields(record, operation);
     if (!isSnapshot && !history.isEmpty()) {
-      checkAbsentFields(record, findNullColumns(history.getSnapshotColumns(), output));
       if (!(isUpdate ? hasOldRow : history.hasOldRows()) && !options.trustsNulls()) {
         checkLargeFields(record, operation, findNullColumns(history.getLargeColumns(), output));
       }
@@ -115,20 +184,27 @@ final class FieldHistoryCheck {
         .toList();
   }
 
-  private void checkAbsentFields(SourceRecord record, List<SourceColumn> nullColumns) {
-    if (nullColumns.isEmpty()) {
+  private void checkAbsentFields(SourceRecord record, String operation) {
+    FieldHistory history = record.getFieldHistory();
+    EventFields.LaterEvents laterEvents = history.getLaterEvents();
+    if (laterEvents == null || presentColumns.cardinality() == columns.size()) {
       return;
     }
-    FieldNames names = readFieldNames(record);
-    List<String> absentNames =
-        nullColumns.stream()
-            .filter(column -> names.findColumn(column.fieldName()) == FieldNames.UNKNOWN)
-            .map(column -> schema.getColumn(column.index()).name())
-            .filter(name -> !options.absentColumns().contains(name))
-            .toList();
+    Supplier<EventFields> fields = Suppliers.memoize(() -> describeEvent(record, operation));
+    List<String> absentNames = new ArrayList<>();
+    for (SourceColumn column : columns) {
+      String name = schema.getColumn(column.index()).name();
+      // A column that had a value in the preceding snapshot was not added later.
+      if (!presentColumns.get(column.index())
+          && !options.absentColumns().contains(name)
+          && (history.getSnapshotColumns().get(column.index())
+              || !laterEvents.isAddedAfter(fields.get(), column.index()))) {
+        absentNames.add(name);
+      }
+    }
     if (!absentNames.isEmpty()) {
       throw new InputException(
-          "the snapshot had values for the columns %s, but this event lacks their fields, as for a generated or dropped column; to store null, list them in %s, or submit a job without them and generate them in the target. A partition without a snapshot row may have stored null already"
+          "the event lacks the fields of the columns %s, as for a generated, dropped or excluded column; to store null, list them in %s and run job update, or submit a job without them and generate them in the target. If they were added to the table after this event, the partition resumes at the table's next insert or update"
               .formatted(absentNames, DebeziumOptions.ABSENT_COLUMNS));
     }
   }
@@ -153,8 +229,8 @@ final class FieldHistoryCheck {
               ? definition.type().kind() != ColumnType.Kind.BYTES
               : field.risk() != NullToastFields.Risk.NONE;
       if (mayLackPlaceholder
-          && readFieldNames(record).findColumn(column.fieldName()) != FieldNames.UNKNOWN
-          && event.getColumn(BEFORE_COLUMN).isNull(0)) {
+          && presentColumns.get(column.index())
+          && readEvent(record).getColumn(BEFORE_COLUMN).isNull(0)) {
         throw new InputException(
                 "it is null and has had large values, so the null may stand for an unchanged TOAST value; for later events, set REPLICA IDENTITY FULL on the table. If the table has that, or the null is real, or Debezium's reselect post processor is enabled, set %s: true"
                     .formatted(DebeziumOptions.REAL_NULLS))
@@ -163,23 +239,18 @@ final class FieldHistoryCheck {
     }
   }
 
-  /** Reads the record into {@link #event}, and returns the names in {@code after}. */
-  private FieldNames readFieldNames(SourceRecord record) {
+  /** Reads the record into {@link #event}, and returns that. */
+  private RowBatch readEvent(SourceRecord record) {
     event.clear();
     RowBuilder row = event.beginRow();
     int start = record.getValueStart();
     events.decodePayload(row, record.getData(), start, start + record.getValueLength());
     row.endRow(Operation.INSERT, 0);
-    ColumnVector after = event.getColumn(AFTER_COLUMN);
-    List<String> names = new ArrayList<>();
-    JsonMembers.visitMembers(
-        after.getData(),
-        after.getOffsets()[0],
-        after.getOffsets()[1],
-        (nameStart, nameEnd, _, _) ->
-            names.add(
-                new String(JsonText.unquoteString(after.getData(), nameStart, nameEnd), UTF_8)));
-    return new FieldNames(names);
+    return event;
+  }
+
+  private static @Nullable Long findNumber(ColumnVector json) {
+    return json.isNull(0) ? null : Longs.tryParse(json.getString(0));
   }
 
   /** Returns whether a value is a large array, large bytes, or their base64. */

@@ -90,7 +90,7 @@ final class ProtobufDecoder implements PayloadDecoder {
   /** Reads a result of {@link #getValue}. */
   private void readValue(RowBuilder row, FieldTarget target, Object value) {
     switch (target) {
-      case FieldTarget.Ignored _ -> {}
+      case FieldTarget.Ignored _, FieldTarget.Presence _ -> {}
       case FieldTarget.Multiple(List<FieldTarget> parts) ->
           parts.forEach(part -> readValue(row, part, value));
       case FieldTarget.Container container -> readMembers(row, container, value);

@@ -66,6 +66,13 @@ public final class RecordDecoder {
     }
   }
 
+  /** Returns null unless the record is a change event with a new row. */
+  public @Nullable EventFields findEventFields(SourceRecord record) {
+    return changeEvents == null || isTombstone(record)
+        ? null
+        : changeEvents.findEventFields(record);
+  }
+
   /** Appends an insert of the plain JSON object {@code json}, in place of the record's value. */
   public void appendReplacement(
       SourceRecord record, byte[] json, RowBatch output, VnodeRange vnodes) {

@@ -180,8 +180,7 @@ public final class KafkaSourceFactory implements SourceFactory {
     TopicSet topics = TopicSet.parse(saved.options());
     for (String topic : topics.names()) {
       SourceState state = topics.selectState(saved, topic);
-      new DeadLetterPublisher(KafkaOptions.parse(state.options()), saved.schema())
-          .publishAllLetters(state.splits());
+      new DeadLetterPublisher(state.options(), saved.schema()).publishAllLetters(state.splits());
     }
   }
 

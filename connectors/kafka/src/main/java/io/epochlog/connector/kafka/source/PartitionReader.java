@@ -15,9 +15,7 @@ import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
-import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,11 +52,6 @@ final class PartitionReader {
   /** Null if no key can be in two partitions. */
   private final @Nullable PlacementCheck placement;
 
-  /** Null unless the partition's first change event needs the columns of the topic's snapshot. */
-  private @Nullable SnapshotSample snapshotSample;
-
-  private @Nullable CompletableFuture<BitSet> snapshotColumns;
-
   private final long endOffset;
 
   /** The end offset, or the end of the stage if that comes first. */
@@ -88,7 +81,7 @@ final class PartitionReader {
       Fetcher fetcher,
       RecordHandler handler,
       PendingDeadLetters letters,
-      SnapshotSample snapshotSample,
+      LaterEventSearch laterEvents,
       @Nullable PlacementCheck placement) {
     options = guard.options();
     this.split = split;
@@ -104,6 +97,7 @@ final class PartitionReader {
     for (long column : options.state().largeColumns()) {
       history.getFields().getLargeColumns().set((int) column);
     }
+    history.getFields().setLaterEvents(laterEvents);
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();
@@ -113,14 +107,6 @@ final class PartitionReader {
         stageEnds.isEmpty()
             ? endOffset
             : Math.min(endOffset, TopicState.getOrZero(stageEnds, partition));
-    long startOffset = options.state().getStartPosition(partition).offset();
-    // The snapshot's columns were checked in the old partitions before a new one is added.
-    boolean needsSample =
-        options.format().hasChangeEvents()
-            && position.offset() == startOffset
-            && partition < options.state().startOffsets().size()
-            && (options.state().startOffsets().size() > 1 || startOffset > 0);
-    this.snapshotSample = needsSample ? snapshotSample : null;
   }
 
   String getSplitId() {
@@ -191,7 +177,6 @@ final class PartitionReader {
       RecordChunk chunk = queue.peekChunk();
       updateBehind();
       if (chunk == null
-          || !addSnapshotColumns(chunk, inputListener)
           || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit, inputListener)) {
         return inputBytes;
       }
@@ -282,36 +267,6 @@ final class PartitionReader {
     }
   }
 
-  /** Returns false until a sample is complete. */
-  private boolean addSnapshotColumns(RecordChunk chunk, Runnable inputListener) {
-    if (snapshotSample == null || chunk.getRecordCount() == 0) {
-      return true;
-    }
-    if (snapshotColumns == null) {
-      snapshotColumns = snapshotSample.requestColumns();
-      var _ = snapshotColumns.thenRun(inputListener);
-    }
-    if (!snapshotColumns.isDone()) {
-      return false;
-    }
-    if (snapshotColumns.isCompletedExceptionally()) {
-      decoderError =
-          new SplitError(
-              "%s: waits for the snapshot's columns: %s"
-                  .formatted(
-                      options.describePosition(partition, position.offset()),
-                      snapshotColumns.exceptionNow().getMessage()),
-              /* inputRejected= */ false);
-      snapshotColumns = null;
-      suspendFetches();
-      return false;
-    }
-    decoderError = null;
-    history.getFields().getSnapshotColumns().or(snapshotColumns.join());
-    snapshotSample = null;
-    return true;
-  }
-
   /** Returns whether the rest of the chunk lies at or beyond the limit, or there is none. */
   private boolean convertRecords(
       RecordChunk chunk,
@@ -354,11 +309,10 @@ final class PartitionReader {
       rejectedOffset = chunk.getEntry(recordIndex).offset();
       boolean hasTopic = options.deadLetters().isEnabled();
       boolean needsOption = RecordFormat.needsOption(e);
-      if (!hasTopic || needsOption || letters.isReused(rejectedOffset)) {
-        String deadLetterAdvice =
-            hasTopic
-                ? " (an offset that a truncated log has reused cannot have a dead letter)"
-                : ", or set dead_letter_topic";
+      String refusal =
+          hasTopic && !needsOption ? letters.prepareLetter(chunk, recordIndex, e) : null;
+      if (!hasTopic || needsOption || refusal != null) {
+        String deadLetterAdvice = hasTopic ? " (" + refusal + ")" : ", or set dead_letter_topic";
         String choices =
             RecordCorrection.locateFiles(options, partition, rejectedOffset).describeChoices();
         rejection =

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.kafka.format.EventFields;
 import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.kafka.format.RecordDecoder;
 import io.epochlog.connector.kafka.format.SourceRecord;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a chunk's records to their decoder, and applies the tombstone policy. Not thread-safe.
@@ -134,5 +136,10 @@ public final class RecordConverter {
   public SourceRecord getRecord(int partition, RecordChunk chunk, int index) {
     return new ChunkRecord(
         options.topic(), partition, chunk, index, chunk.getEntry(index), historiesByPartition);
+  }
+
+  /** See {@link RecordDecoder#findEventFields}. */
+  @Nullable EventFields findEventFields(int partition, RecordChunk chunk, int index) {
+    return decoder.findEventFields(getRecord(partition, chunk, index));
   }
 }

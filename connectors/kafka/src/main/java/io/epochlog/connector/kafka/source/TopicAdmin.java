@@ -80,7 +80,7 @@ public final class TopicAdmin implements AutoCloseable {
   }
 
   /** Counts the partitions, and checks that the topic is the one that the job reads. */
-  int fetchPartitionCount() throws TopicChangeException {
+  public int fetchPartitionCount() throws TopicChangeException {
     TopicDescription topic = describeTopic();
     TopicGuard.checkTopicId(options, topic.topicId());
     return topic.partitions().size();
@@ -211,6 +211,23 @@ public final class TopicAdmin implements AutoCloseable {
     return partitions.stream()
         .map(partition -> requireNonNull(ends.get(partition)).offset())
         .toList();
+  }
+
+  /**
+   * Returns by partition the first record at or after its time, also in or behind an open
+   * transaction. The offset is negative if there is none.
+   */
+  public Map<Integer, ListOffsetsResult.ListOffsetsResultInfo> fetchOffsetsAtTimes(
+      Map<Integer, Long> millisByPartition) {
+    Map<TopicPartition, OffsetSpec> times = new HashMap<>();
+    millisByPartition.forEach(
+        (partition, millis) ->
+            times.put(
+                new TopicPartition(options.topic(), partition), OffsetSpec.forTimestamp(millis)));
+    Map<Integer, ListOffsetsResult.ListOffsetsResultInfo> records = new HashMap<>();
+    waitForResult(client.listOffsets(times).all())
+        .forEach((partition, found) -> records.put(partition.partition(), found));
+    return records;
   }
 
   /** Returns each partition's offset at {@code position}, or its end if no record is that late. */

@@ -21,7 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import org.apache.kafka.common.IsolationLevel;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +48,6 @@ public final class TopicScan {
   private final List<Long> ends;
   private final RecordVisitor visitor;
   private final long[] remainingBytes;
-  private boolean endsPartitionAtRejection;
 
   /** Creates a scan that advances the elements of {@code starts}. */
   private TopicScan(
@@ -69,10 +68,22 @@ public final class TopicScan {
   public static void scanRecords(
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {
-    throwFailure(
+    scanRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
+  }
+
+  /** Visits the records that {@code isolationLevel} shows. */
+  public static void scanRecords(
+      KafkaOptions options,
+      IsolationLevel isolationLevel,
+      List<PartitionPosition> starts,
+      List<Long> ends,
+      RecordVisitor visitor)
+      throws IOException {
+    TopicScan scan =
         new TopicScan(
-                new TopicGuard(options), new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE)
-            .readPartitions(0, 1, Long.MAX_VALUE));
+            new TopicGuard(options), new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE);
+    scan.fetcher.setIsolationLevel(isolationLevel);
+    throwFailure(scan.readPartitions(0, 1, Long.MAX_VALUE));
   }
 
   /**
@@ -120,31 +131,26 @@ public final class TopicScan {
    */
   public static List<PartitionPosition> sampleRecords(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
-    TopicScan scan = createSample(options, starts, ends, visitor);
+    return sampleRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
+  }
+
+  /** Samples the records that {@code isolationLevel} shows. */
+  public static List<PartitionPosition> sampleRecords(
+      KafkaOptions options,
+      IsolationLevel isolationLevel,
+      List<Long> starts,
+      List<Long> ends,
+      RecordVisitor visitor) {
+    TopicScan scan =
+        new TopicScan(
+            new TopicGuard(options),
+            new ArrayList<>(createPositions(starts)),
+            ends,
+            visitor,
+            SAMPLE_BYTES);
+    scan.fetcher.setIsolationLevel(isolationLevel);
     var _ = scan.readPartitions(0, 1, SAMPLE_TIMEOUT.toNanos());
     return scan.positions;
-  }
-
-  /**
-   * Like {@link #sampleRecords}, but has no time limit and throws at an outage. A rejected batch,
-   * which may precede the job's start, only ends its partition's range.
-   */
-  static void scanFirstRecords(
-      KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor)
-      throws IOException {
-    TopicScan scan = createSample(options, starts, ends, visitor);
-    scan.endsPartitionAtRejection = true;
-    throwFailure(scan.readPartitions(0, 1, Long.MAX_VALUE));
-  }
-
-  private static TopicScan createSample(
-      KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
-    return new TopicScan(
-        new TopicGuard(options),
-        new ArrayList<>(createPositions(starts)),
-        ends,
-        visitor,
-        SAMPLE_BYTES);
   }
 
   public static List<PartitionPosition> createPositions(List<Long> offsets) {
@@ -182,14 +188,11 @@ public final class TopicScan {
         boolean hasInput = Uninterruptibles.tryAcquireUninterruptibly(announcements, POLL_TIMEOUT);
         queues.removeIf(this::drainQueue);
         Optional<SplitError> error =
-            queues.stream()
-                .map(ChunkQueue::getError)
-                .filter(Objects::nonNull)
-                .filter(failure -> !endsPartition(failure))
-                .findFirst();
+            queues.stream().map(ChunkQueue::getError).filter(Objects::nonNull).findFirst();
+
         if (error.isPresent()) {
           return error.map(SplitError::message);
-        } else if (hasInput) {
+        } else if (hasInput || queues.stream().anyMatch(ChunkQueue::pollThrottled)) {
           inputNanos = System.nanoTime();
         } else if (System.nanoTime() - inputNanos > IDLE_TIMEOUT.toNanos()) {
           return Optional.of(
@@ -207,7 +210,6 @@ public final class TopicScan {
   /** Returns whether the partition is finished. */
   private boolean drainQueue(ChunkQueue queue) {
     int partition = queue.getPartition().partition();
-    boolean isLastDrain = endsPartition(queue.getError());
     for (RecordChunk chunk = queue.peekChunk(); chunk != null; chunk = queue.peekChunk()) {
       if (!visitChunk(partition, chunk)) {
         fetcher.closeQueue(queue);
@@ -215,14 +217,7 @@ public final class TopicScan {
       }
       fetcher.removeChunk(queue);
     }
-    if (isLastDrain) {
-      fetcher.closeQueue(queue);
-    }
-    return isLastDrain;
-  }
-
-  private boolean endsPartition(@Nullable SplitError error) {
-    return endsPartitionAtRejection && error != null && error.inputRejected();
+    return false;
   }
 
   private boolean visitChunk(int partition, RecordChunk chunk) {

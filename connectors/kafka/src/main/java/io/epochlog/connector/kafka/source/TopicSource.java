@@ -1,12 +1,16 @@
 package io.epochlog.connector.kafka.source;
 
+import com.google.common.base.Suppliers;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.connector.kafka.source.deadletter.DeadLetterBackupWriter;
+import io.epochlog.connector.kafka.source.deadletter.DeadLetterFactory;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
+import io.epochlog.connector.kafka.source.deadletter.PartitionBackups;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
@@ -17,9 +21,11 @@ import io.epochlog.connector.kafka.source.keyorder.PlacementMatcher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,7 +43,8 @@ final class TopicSource {
   private final DeadLetterPublisher deadLetters;
   private final LagMeter lagMeter;
   private final CheckpointedClaims claims;
-  private final SnapshotSample snapshotSample;
+  private final LaterEventSearch laterEvents;
+  private final DeadLetterBackupWriter backupWriter;
 
   TopicSource(ConnectorOptions selected, Schema schema, Set<InputRequirement> requirements) {
     this.schema = schema;
@@ -46,11 +53,11 @@ final class TopicSource {
     guard = new TopicGuard(options, requirements, schema);
     fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
     publishedOffsets = new PublishedOffsets(options);
-    deadLetters =
-        new DeadLetterPublisher(KafkaOptions.parse(limitFetches(selected, 1 << 20)), schema);
+    deadLetters = new DeadLetterPublisher(limitFetches(selected, 1 << 20), schema);
     claims = new CheckpointedClaims(options);
-    snapshotSample =
-        new SnapshotSample(KafkaOptions.parse(limitFetches(selected, 64 << 10)), schema);
+    laterEvents =
+        new LaterEventSearch(KafkaOptions.parse(limitFetches(selected, 512 << 10)), schema);
+    backupWriter = new DeadLetterBackupWriter(options);
     lagMeter = new LagMeter(KafkaOptions.parse(limitFetches(selected, 16 << 10)));
   }
 
@@ -92,6 +99,8 @@ final class TopicSource {
 
   List<PartitionReader> createReaders(List<Split> splits, UnaryOperator<String> jobSplitIds) {
     RecordHandler handler = new RecordHandler(schema, options);
+    Supplier<DeadLetterFactory> letterFactory =
+        Suppliers.memoize(() -> new DeadLetterFactory(options, schema));
     PlacementMatcher matcher = new PlacementMatcher(schema, options);
     return splits.stream()
         .map(
@@ -102,8 +111,13 @@ final class TopicSource {
                     jobSplitIds.apply(split.id()),
                     fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
                     handler,
-                    new PendingDeadLetters(options, split, publishedOffsets),
-                    snapshotSample,
+                    new PendingDeadLetters(
+                        options,
+                        split,
+                        publishedOffsets,
+                        new PartitionBackups(
+                            options, Integer.parseInt(split.id()), backupWriter, letterFactory)),
+                    laterEvents,
                     options.canMoveKeys(schema)
                         ? new PlacementCheck(
                             PlacementClaim.getClaim(options, split),
@@ -131,11 +145,12 @@ final class TopicSource {
 
     List<SplitProgress.Lag> lags = new ArrayList<>();
     try {
-      lags.addAll(lagMeter.measureLags(offsets));
+      lags.addAll(
+          isFinished
+              ? Collections.nCopies(offsets.size(), LagMeter.NO_LAG)
+              : lagMeter.measureLags(offsets, warnings));
     } catch (IOException e) {
-      if (!isFinished) {
-        warnings.accept("the lag is unknown: " + e.getMessage());
-      }
+      warnings.accept("the lag is unknown: " + e.getMessage());
     }
     try {
       deadLetters.publishLetters(splits);

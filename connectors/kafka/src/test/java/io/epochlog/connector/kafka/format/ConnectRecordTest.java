@@ -303,10 +303,10 @@ class ConnectRecordTest {
   }
 
   @Test
-  void rejectsAStreamedEventThatLacksAFieldOfTheSnapshot() {
+  void rejectsAnEventThatLacksAnUnlistedField() {
     DecoderFixture fixture = createEventFixture("v int64");
     String withoutField = "{'op':'u','after':{'id':1}}";
-    assertThat(fixture.decodeText(null, withoutField)).isEqualTo("UPDATE_AFTER 1|null");
+    assertThat(fixture.decodeText(null, withoutField)).startsWith("rejected");
     fixture.decodeText(null, "{'op':'r','after':{'id':1,'v':2}}");
     fixture.decodeText(null, "{'op':'d','before':{'id':1}}");
 
@@ -317,13 +317,22 @@ class ConnectRecordTest {
   }
 
   @Test
-  void acceptsAColumnThatIsDroppedAfterAStreamedEventHadIt() {
+  void distinguishesANullFromAnAbsentField() {
     DecoderFixture fixture = createEventFixture("v int64");
     fixture.decodeText(null, "{'op':'r','after':{'id':1,'V':2}}");
 
     assertThat(fixture.decodeText(null, "{'op':'u','after':{'id':1,'V':null}}"))
         .isEqualTo("UPDATE_AFTER 1|null");
     assertThat(fixture.decodeText(null, "{'op':'u','after':{'id':1}}"))
+        .contains("debezium.absent_columns");
+    assertThat(
+            fixture
+                .setOption("ignore_fields", "_v")
+                .decodeText(null, "{'op':'u','after':{'id':1,'_v':2}}"))
+        .contains("debezium.absent_columns");
+    assertThat(
+            createEventFixture("v int64 card.limit")
+                .decodeText(null, "{'op':'u','after':{'id':1,'card':null}}"))
         .isEqualTo("UPDATE_AFTER 1|null");
   }
 
@@ -408,20 +417,41 @@ class ConnectRecordTest {
           """
       small unchanged TOAST array without a schema @ {'op':'u','after':{'id':1,'v':null}} @ UPDATE_AFTER 1|null
       small unchanged TOAST inet[], which has the type of text[] @ {'schema':{'fields':[{'field':'after','fields':[{'field':'v','type':'array','items':{'type':'string'}}]}]},'payload':{'op':'u','after':{'id':1,'v':null}}} @ UPDATE_AFTER 1|null
-      generated column without a snapshot @ {'op':'u','after':{'id':1}} @ UPDATE_AFTER 1|null
       null replaced by the default @ {'op':'u','after':{'id':1,'v':[500]}} @ UPDATE_AFTER 1|[500]
-      deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1
-      replica identity of another index @ {'op':'d','before':{'id':0,'v':[1]}} @ DELETE 0
+      deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1|null
+      replica identity of another index @ {'op':'d','before':{'id':0,'v':[1]}} @ DELETE 0|null
       """)
-  void rejectsAnEventThatMisstatesItsRow(String cause, String event, String wrongRow) {
+  void appliesAnEventThatEqualsThatOfACorrectChange(
+      String cause, String event, String expectedRow) {
     DecoderFixture fixture = createEventFixture("v json");
     assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':1,'v':[1]}}"))
         .isEqualTo("INSERT 1|[1]");
 
     String result = fixture.decodeText(null, event);
 
-    ExpectedFailure.assertFailsWith(
-        wrongRow, () -> assertThat(result).as(cause).startsWith("rejected"));
+    assertThat(result).as(cause).isEqualTo(expectedRow);
+  }
+
+  @Test
+  void appendsOneRowForAnEventWhoseKeySchemaIsNotFetchedYet() throws IOException {
+    try (SchemaRegistryServer registry = new SchemaRegistryServer(null)) {
+      String row = "{'type':'record','name':'Row','fields':[{'name':'id','type':'long'}]}";
+      String event =
+          "{'type':'record','name':'Event','fields':[{'name':'op','type':'string'},{'name':'after','type':%s}]}"
+              .formatted(row);
+      int keyId = registry.registerSchema("events-key", "AVRO", row.replace('\'', '"'));
+      int valueId = registry.registerSchema("events-value", "AVRO", event.replace('\'', '"'));
+
+      String rows =
+          new DecoderFixture("id int64")
+              .setOption("envelope", "debezium")
+              .setRegistry("avro", registry)
+              .decodeRecord(
+                  SchemaRegistryServer.addHeader(keyId, new byte[] {2}),
+                  SchemaRegistryServer.addHeader(valueId, new byte[] {2, 'c', 2}));
+
+      assertThat(rows).isEqualTo("INSERT 1");
+    }
   }
 
   @Test

@@ -104,6 +104,7 @@ final class DecoderFixture {
    * the key.
    */
   DecoderFixture(String... definitions) {
+    history.setLaterEvents((_, _) -> false);
     List<Column> columns = new ArrayList<>();
     for (String definition : definitions) {
       String[] parts = definition.split(" ", 3);
@@ -180,6 +181,7 @@ final class DecoderFixture {
         assertThat(rows.getRowCount()).isZero();
         return "rejected: " + e.getMessage();
       } catch (DecoderUnavailableException e) {
+        assertThat(rows.getRowCount()).isZero();
         if (e.getMessage() != null) {
           return "unavailable: " + e.getMessage();
         }

@@ -76,7 +76,7 @@ class JsonRecordTest {
       {'id':1} @ {'before':{'id':1,'v':0},'after':null,'op':'d','source':{'lsn':9}} @ DELETE 1|null|9
       {'id':1} @ @ DELETE 1|null|null
       @ {'before':{'id':1,'v':2},'after':{'id':3,'v':2},'op':'u'} @ DELETE 1|null|null; INSERT 3|2|null
-      @ {'payload':{'op':'c','after':{'id':1}},'schema':null} @ INSERT 1|null|null
+      @ {'payload':{'op':'c','after':{'id':1,'v':null}},'schema':null} @ INSERT 1|null|null
       {'v':1} @ {'before':{'id':0,'v':1},'op':'d'} @ debezium.full_before
       {'v':1} @ {'after':{'id':5,'v':1},'op':'u'} @ debezium.full_before
       Struct{id=1} @ @ set tombstones: skip

@@ -458,10 +458,7 @@ class MissingRecordsTest {
       new KafkaSourceFactory()
           .writePendingOutput(job.getState(/* active= */ true, /* drained= */ true));
 
-      ConsumerRecord<String, String> letter = letters.readRecords().getFirst();
-      ExpectedFailure.assertFailsWith(
-          "epochlog.omitted",
-          () -> assertThat(letter.value()).as(letter.headers().toString()).isEqualTo("bad"));
+      assertThat(letters.readRecords()).map(ConsumerRecord::value).containsExactly("bad");
     }
   }
 

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceState;
@@ -159,9 +160,7 @@ class SourceOperationsTest {
   }
 
   @Test
-  void deadLetterKeepsItsRecordOrSaysWhyItCannot() throws Exception {
-    other.setConfigs(Map.of("max.message.bytes", "10000"));
-    topic.sendValues(1, List.of("removed", "x".repeat(20_000)));
+  void deadLetterKeepsItsRecord() throws Exception {
     ProducerRecord<String, String> kept = topic.createRecord(1, "key", "{\"id\": true}");
     kept.headers().add(new RecordHeader("trace", "7".getBytes(StandardCharsets.UTF_8)));
     topic.sendRecords(List.of(kept, topic.createRecord(1, null, SourceJob.formatRow(1, 1))));
@@ -173,19 +172,14 @@ class SourceOperationsTest {
     setup.setOption("dead_letter_topic", other.getName());
     try (SourceJob job = submitJob(InputRequirement.EVERY_RECORD)) {
       job.resumeJob().pollRows(1);
-      topic.deleteRecords(1, 1);
       job.runMonitor();
     }
 
-    List<ConsumerRecord<String, String>> letters = other.readRecords();
-    assertThat(letters)
-        .map(letter -> getHeader(letter, "epochlog.offset"))
-        .containsExactly("0", "1", "2");
-    assertThat(getHeader(letters.get(0), "epochlog.omitted")).contains("retention");
-    assertThat(getHeader(letters.get(1), "epochlog.omitted")).contains("max.message.bytes");
-    assertThat(letters.get(2).key() + letters.get(2).value()).isEqualTo(kept.key() + kept.value());
-    assertThat(getHeader(letters.get(2), "trace")).isEqualTo("7");
-    assertThat(getHeader(letters.get(2), "epochlog.error")).contains("\"id\" (int64)");
+    ConsumerRecord<String, String> letter = Iterables.getOnlyElement(other.readRecords());
+    assertThat(letter.key() + letter.value()).isEqualTo(kept.key() + kept.value());
+    assertThat(DeadLetterTest.getHeader(letter, "epochlog.offset")).isEqualTo("0");
+    assertThat(DeadLetterTest.getHeader(letter, "trace")).isEqualTo("7");
+    assertThat(DeadLetterTest.getHeader(letter, "epochlog.error")).contains("\"id\" (int64)");
   }
 
   /** A truncation leaves the group of the dead letters ahead of the partition. */
@@ -238,10 +232,6 @@ class SourceOperationsTest {
 
   private SourceJob submitJob(InputRequirement requirement) throws IOException {
     return new SourceJob(setup.resolveOptions(), requirement);
-  }
-
-  private static String getHeader(ConsumerRecord<String, String> record, String name) {
-    return new String(record.headers().lastHeader(name).value(), StandardCharsets.UTF_8);
   }
 
   private static List<String> formatRows(long... ids) {

@@ -1,47 +1,42 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.common.KafkaErrors;
+import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.RecordKeys;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
-import io.epochlog.connector.kafka.source.fetch.BatchDecoder;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
-import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.header.Header;
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the records that a completed checkpoint lists as {@link PendingDeadLetters} to the
  * dead-letter topic. One Kafka transaction writes them and moves a consumer group past them, and a
- * new producer fences the previous one before it reads that group. So each is written once.
+ * new producer fences the previous one before it reads that group. So each is written once. A
+ * record that Kafka has removed is taken from its {@linkplain DeadLetterBackups backup}.
  * Thread-safe.
  */
 public final class DeadLetterPublisher {
@@ -51,19 +46,34 @@ public final class DeadLetterPublisher {
   /** A paused job keeps its pending letters, and Kafka expires the offsets of an idle group. */
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(10);
 
-  private static final int DEFAULT_MAX_MESSAGE_BYTES = 1 << 20;
-  private static final int MAX_ERROR_LENGTH = 500;
   private static final int MAX_FAILURE_COUNT = 3;
+  private static final int MAX_UNFLUSHED_BYTES = 2 << 20;
 
-  /** Covers the batch's header and the added record headers. */
-  private static final int OVERHEAD_BYTES = 3 << 10;
+  /** The options that apply to every topic of the cluster. */
+  private static final Pattern CLIENT_OPTION_PATTERN =
+      Pattern.compile("bootstrap_servers|timeout|buffer_size|properties.*");
 
   private final KafkaOptions options;
+  private final KafkaOptions letterTopic;
   private final Schema schema;
+
+  /** The letters for which a search of the whole dead-letter topic has found no backup. */
+  private final Set<DeadLetterBackups.Origin> lostLetters = ConcurrentHashMap.newKeySet();
+
   private volatile long refreshNanos = System.nanoTime();
 
-  public DeadLetterPublisher(KafkaOptions options, Schema schema) {
-    this.options = options;
+  public DeadLetterPublisher(ConnectorOptions selected, Schema schema) {
+    options = KafkaOptions.parse(selected);
+    ConnectorOptions clientOptions = selected;
+    for (String key : selected.getValuesByKey().keySet()) {
+      if (!CLIENT_OPTION_PATTERN.matcher(key).matches()) {
+        clientOptions = clientOptions.withOption(key);
+      }
+    }
+    letterTopic =
+        options.deadLetters().isEnabled()
+            ? KafkaOptions.parse(clientOptions.withOption("topic", options.deadLetters().topic()))
+            : options;
     this.schema = schema;
   }
 
@@ -78,6 +88,7 @@ public final class DeadLetterPublisher {
       if (System.nanoTime() - refreshNanos >= 0 || !pending.stream().allMatch(RangeSet::isEmpty)) {
         runTransaction(admin, pending);
         refreshNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
+        checkNoLetterIsLost(pending);
       }
     } catch (KafkaException | CompletionException e) {
       throw new IOException(KafkaErrors.describeCause(options, e));
@@ -123,16 +134,18 @@ public final class DeadLetterPublisher {
   }
 
   private void runTransaction(TopicAdmin admin, List<RangeSet<Long>> pending) throws IOException {
-    String limit =
-        admin.fetchConfigs(options.deadLetters().topic()).get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
-    int maxBytes = limit == null ? DEFAULT_MAX_MESSAGE_BYTES : Integer.parseInt(limit);
-    KafkaProducer<byte[], byte[]> producer = createProducer(maxBytes);
+    KafkaProducer<byte[], byte[]> producer =
+        DeadLetterProducers.createProducer(
+            options,
+            options.topic(),
+            DeadLetterProducers.fetchBatchBytes(options, admin),
+            Map.of());
     try {
       producer.initTransactions();
       Map<Integer, Long> ends = admin.fetchStablePublishedOffsets(pending.size());
       removePublished(pending, ends);
       producer.beginTransaction();
-      new Batch(producer, pending, ends, maxBytes - OVERHEAD_BYTES).sendLetters(admin);
+      new Batch(producer, pending, ends).sendLetters(admin);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       ends.forEach(
           (partition, end) ->
@@ -152,18 +165,18 @@ public final class DeadLetterPublisher {
     }
   }
 
-  private KafkaProducer<byte[], byte[]> createProducer(int maxBytes) throws IOException {
-    Map<String, Object> properties = options.client().loadProperties();
-    properties.put(
-        ProducerConfig.TRANSACTIONAL_ID_CONFIG, options.deadLetters().id() + "-" + options.topic());
-    properties.put(ProducerConfig.ACKS_CONFIG, "all");
-    properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, options.timeout().toMillis());
-    properties.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, maxBytes);
-    properties.put(ProducerConfig.BATCH_SIZE_CONFIG, Math.min(maxBytes, 64 << 10));
-    properties.put(
-        ProducerConfig.BUFFER_MEMORY_CONFIG,
-        Math.clamp(maxBytes, 2L << 20, 2L * BatchDecoder.MAX_RECORD_BYTES));
-    return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+  private void checkNoLetterIsLost(List<RangeSet<Long>> pending) throws IOException {
+    for (DeadLetterBackups.Origin lost : lostLetters) {
+      if (pending.get(lost.partition()).contains(lost.offset())) {
+        throw new IOException(
+            "%s: neither the rejected record nor its backup is available; %s"
+                .formatted(
+                    options.describePosition(lost.partition(), lost.offset()),
+                    options.describeAcceptance(
+                        "find the letters without content by their header "
+                            + DeadLetterFactory.OMITTED_HEADER)));
+      }
+    }
   }
 
   /** The group has no members, so there is no consumer to take its metadata from. */
@@ -179,90 +192,115 @@ public final class DeadLetterPublisher {
     private final KafkaProducer<byte[], byte[]> producer;
     private final List<RangeSet<Long>> pending;
     private final Map<Integer, Long> ends;
-    private final int maxContentBytes;
-    private final RecordKeys decoder = new RecordKeys(options, schema);
+    private final DeadLetterFactory factory = new DeadLetterFactory(options, schema);
+
+    /**
+     * By partition, the end of the first range of pending offsets whose records are unavailable.
+     */
+    private final Map<Integer, Long> gapEnds = new HashMap<>();
+
     private final Stopwatch sending = Stopwatch.createUnstarted();
     private boolean timedOut;
+    private long unflushedBytes;
 
     Batch(
         KafkaProducer<byte[], byte[]> producer,
         List<RangeSet<Long>> pending,
-        Map<Integer, Long> ends,
-        int maxContentBytes) {
+        Map<Integer, Long> ends) {
       this.producer = producer;
       this.pending = pending;
       this.ends = ends;
-      this.maxContentBytes = maxContentBytes;
     }
 
     void sendLetters(TopicAdmin admin) throws IOException {
       List<Long> starts =
-          new ArrayList<>(admin.fetchOffsets(pending.size(), OffsetSpec.earliest()));
-      List<Long> limits = new ArrayList<>();
-      for (RangeSet<Long> offsets : pending) {
-        int partition = limits.size();
-        limits.add(offsets.isEmpty() ? 0 : offsets.span().upperEndpoint());
-        starts.set(
-            partition,
-            Math.max(
-                starts.get(partition), offsets.isEmpty() ? 0 : offsets.span().lowerEndpoint()));
-      }
+          admin.skipDeletedOffsets(
+              pending.stream()
+                  .map(offsets -> offsets.isEmpty() ? 0 : offsets.span().lowerEndpoint())
+                  .toList());
+      List<Long> limits =
+          pending.stream()
+              .map(offsets -> offsets.isEmpty() ? 0 : offsets.span().upperEndpoint())
+              .toList();
       TopicScan.scanRecords(options, TopicScan.createPositions(starts), limits, this::visitRecord);
-      for (int partition = 0; partition < pending.size() && !timedOut; partition++) {
-        sendRemovedLetters(partition, Long.MAX_VALUE);
+      if (!timedOut) {
+        sendRemovedLetters();
       }
     }
 
     private boolean visitRecord(int partition, RecordChunk chunk, int index) {
       RecordChunk.Entry entry = chunk.getEntry(index);
-      sendRemovedLetters(partition, entry.offset());
+      long gapEnd = entry.isOmitted() ? entry.offset() + 1 : entry.offset();
+      if (pending.get(partition).intersects(Range.lessThan(gapEnd))) {
+        gapEnds.put(partition, gapEnd);
+        return false;
+      }
       if (pending.get(partition).contains(entry.offset())) {
-        boolean fits = !entry.isOmitted() && entry.end() - entry.keyStart() <= maxContentBytes;
-        List<Header> headers = fits ? chunk.getHeaders(index) : new ArrayList<>();
-        addHeader(headers, "timestamp", entry.timestampMillis());
-        addHeader(
-            headers,
-            "error",
-            Ascii.truncate(describeRejection(partition, chunk, index), MAX_ERROR_LENGTH, "..."));
-        if (fits) {
-          sendLetter(
-              partition,
-              entry.offset(),
-              copyField(chunk, entry.keyStart(), entry.keyLength()),
-              copyField(chunk, entry.valueStart(), entry.valueLength()),
-              headers);
-        } else {
-          addHeader(headers, "omitted", "the record exceeds the topic's max.message.bytes");
-          sendLetter(partition, entry.offset(), null, null, headers);
-        }
+        sendLetter(
+            partition,
+            entry.offset(),
+            factory.createLetter(
+                partition, chunk, index, describeRejection(partition, chunk, index)));
       }
       timedOut |= sending.elapsed().compareTo(SCAN_TIMEOUT) > 0;
       return !timedOut;
     }
 
-    /** Sends the pending letters below {@code end}, whose records the topic no longer has. */
-    private void sendRemovedLetters(int partition, long end) {
-      RangeSet<Long> offsets = pending.get(partition);
-      while (!offsets.isEmpty() && offsets.span().lowerEndpoint() < end) {
-        List<Header> headers = new ArrayList<>();
-        addHeader(headers, "omitted", "retention or compaction has removed the record");
-        sendLetter(partition, offsets.span().lowerEndpoint(), null, null, headers);
+    /** Continues each partition from backups, where the scan has found a record to be missing. */
+    private void sendRemovedLetters() throws IOException {
+      List<RangeSet<Long>> searched = new ArrayList<>();
+      List<RangeSet<Long>> removed = new ArrayList<>();
+      for (RangeSet<Long> offsets : pending) {
+        int partition = searched.size();
+        boolean isBlocked = !offsets.isEmpty() && lostLetters.contains(getFirstPending(partition));
+        searched.add(isBlocked ? TreeRangeSet.create() : offsets);
+        removed.add(
+            searched
+                .getLast()
+                .subRangeSet(Range.lessThan(gapEnds.getOrDefault(partition, Long.MAX_VALUE))));
+      }
+      if (removed.stream().allMatch(RangeSet::isEmpty)) {
+        return;
+      }
+      DeadLetterBackups backups = new DeadLetterBackups(options, letterTopic, searched, removed);
+      try (TopicAdmin admin = new TopicAdmin(letterTopic)) {
+        backups.searchTopic(admin);
+      }
+      for (int partition = 0; partition < pending.size(); partition++) {
+        sendBackups(partition, backups);
       }
     }
 
-    private void sendLetter(
-        int partition,
-        long offset,
-        byte @Nullable [] key,
-        byte @Nullable [] value,
-        List<Header> headers) {
-      addHeader(headers, "topic", options.topic());
-      addHeader(headers, "partition", partition);
-      addHeader(headers, "offset", offset);
+    private void sendBackups(int partition, DeadLetterBackups backups) {
+      while (!pending.get(partition).isEmpty()) {
+        DeadLetterBackups.Origin origin = getFirstPending(partition);
+        ProducerRecord<byte[], byte[]> letter = backups.findLetter(origin);
+        if (backups.isLost(origin)) {
+          if (origin.offset() < options.state().baseline().getAcceptedOffset(partition)) {
+            letter = factory.createEmptyLetter(partition, origin.offset());
+          } else {
+            lostLetters.add(origin);
+          }
+        }
+        if (letter == null) {
+          return;
+        }
+        sendLetter(partition, origin.offset(), letter);
+      }
+    }
+
+    private DeadLetterBackups.Origin getFirstPending(int partition) {
+      return new DeadLetterBackups.Origin(partition, pending.get(partition).span().lowerEndpoint());
+    }
+
+    private void sendLetter(int partition, long offset, ProducerRecord<byte[], byte[]> letter) {
       // A failed send fails the commit.
-      var _ =
-          producer.send(
-              new ProducerRecord<>(options.deadLetters().topic(), null, key, value, headers));
+      var _ = producer.send(letter);
+      unflushedBytes += DeadLetterProducers.estimateBytes(letter);
+      if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
+        producer.flush();
+        unflushedBytes = 0;
+      }
       pending.get(partition).remove(Range.lessThan(offset + 1));
       ends.put(partition, offset + 1);
       if (!sending.isRunning()) {
@@ -271,21 +309,15 @@ public final class DeadLetterPublisher {
     }
 
     private String describeRejection(int partition, RecordChunk chunk, int index) {
-      try {
-        var _ = decoder.hashKeys(partition, chunk, index);
-        return "the record was rejected under the job's former options or schema";
-      } catch (InputException e) {
-        return String.valueOf(e.getMessage());
+      while (true) {
+        try {
+          return Objects.requireNonNullElse(
+              factory.findRejection(partition, chunk, index),
+              "the record was rejected under the job's former options or schema");
+        } catch (DecoderUnavailableException e) {
+          e.waitForRetry();
+        }
       }
     }
-  }
-
-  private static byte @Nullable [] copyField(RecordChunk chunk, int start, int length) {
-    return length < 0 ? null : Arrays.copyOfRange(chunk.getData(), start, start + length);
-  }
-
-  private static void addHeader(List<Header> headers, String name, Object value) {
-    headers.add(
-        new RecordHeader("epochlog." + name, value.toString().getBytes(StandardCharsets.UTF_8)));
   }
 }

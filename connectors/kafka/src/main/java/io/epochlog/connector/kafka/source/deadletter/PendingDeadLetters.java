@@ -6,9 +6,12 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
+import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionHistory;
 import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.text.InputException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import org.apache.kafka.common.utils.internals.ByteUtils;
@@ -34,11 +37,14 @@ public final class PendingDeadLetters {
   private final KafkaOptions options;
   private final int partition;
   private final PublishedOffsets published;
+  private final PartitionBackups backups;
   private final RangeSet<Long> offsets;
   private final int maxRangeCount;
   private long changeNanos = System.nanoTime();
 
-  public PendingDeadLetters(KafkaOptions options, Split split, PublishedOffsets published) {
+  public PendingDeadLetters(
+      KafkaOptions options, Split split, PublishedOffsets published, PartitionBackups backups) {
+    this.backups = backups;
     this.options = options;
     this.published = published;
     partition = Integer.parseInt(split.id());
@@ -106,9 +112,21 @@ public final class PendingDeadLetters {
   }
 
   /**
+   * Returns why record {@code index} cannot become a dead letter, or null once its content is
+   * durable.
+   *
+   * @throws DecoderUnavailableException while the reader must wait
+   */
+  public @Nullable String prepareLetter(RecordChunk chunk, int index, InputException rejection) {
+    return isReused(chunk.getEntry(index).offset())
+        ? "an offset that a truncated log has reused cannot have a dead letter"
+        : backups.pollBackup(chunk, index, String.valueOf(rejection.getMessage()));
+  }
+
+  /**
    * Returns whether a truncated log has reused {@code offset}, so that it would count as published.
    */
-  public boolean isReused(long offset) {
+  private boolean isReused(long offset) {
     return options.state().baseline().getLossCount() > 0
         && (offset < published.pollEndOffset(partition)
             || (!offsets.isEmpty() && offset < offsets.span().upperEndpoint()));

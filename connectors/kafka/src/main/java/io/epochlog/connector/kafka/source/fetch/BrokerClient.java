@@ -126,6 +126,11 @@ public final class BrokerClient implements AutoCloseable {
     return client.connectionFailed(node);
   }
 
+  /** Returns whether {@code node} has asked for a delay that has not ended, because of a quota. */
+  boolean isThrottled(Node node) {
+    return client.throttleDelayMs(node, clock.milliseconds()) > 0;
+  }
+
   /** Sends a request to a node for which {@link #prepareNode} has just returned true. */
   void sendRequest(Node node, AbstractRequest.Builder<?> request, ResponseHandler handler) {
     long nowMillis = clock.milliseconds();

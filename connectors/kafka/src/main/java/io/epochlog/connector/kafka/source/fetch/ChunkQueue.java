@@ -19,6 +19,7 @@ public final class ChunkQueue {
   private final Queue<QueuedChunk> chunks = new ConcurrentLinkedQueue<>();
   private PartitionPosition fetchPosition;
   private @Nullable SplitError error;
+  private boolean wasThrottled;
   private volatile long confirmedHighWatermark = -1;
 
   ChunkQueue(TopicPartition partition, PartitionPosition start, Runnable inputListener) {
@@ -86,5 +87,20 @@ public final class ChunkQueue {
     if (error == null || !error.inputRejected() || newError.inputRejected()) {
       error = newError;
     }
+  }
+
+  /** A broker that enforces a quota is reachable, so only a rejection remains. */
+  synchronized void markThrottled() {
+    wasThrottled = true;
+    if (error != null && !error.inputRejected()) {
+      error = null;
+    }
+  }
+
+  /** Returns whether a quota has delayed a fetch since the previous call. */
+  public synchronized boolean pollThrottled() {
+    boolean result = wasThrottled;
+    wasThrottled = false;
+    return result;
   }
 }

@@ -25,7 +25,6 @@ import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -209,6 +208,10 @@ final class FetchSession implements AutoCloseable {
   }
 
   private void sendRequest(Node node, List<PartitionCursor> due) {
+    if (client.isThrottled(node) && !client.isDisconnected(node)) {
+      due.forEach(PartitionCursor::markThrottled);
+      return;
+    }
     if (uncheckedResponses.containsKey(node) || !client.prepareNode(node)) {
       return;
     }
@@ -335,7 +338,7 @@ final class FetchSession implements AutoCloseable {
                 config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
                 config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                 partitions)
-            .isolationLevel(IsolationLevel.READ_COMMITTED)
+            .isolationLevel(fetcher.getIsolationLevel())
             .rackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG))
             .setMaxBytes(
                 (int) Math.min(shareBytes, config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));
@@ -368,7 +371,12 @@ final class FetchSession implements AutoCloseable {
     SequencedMap<PartitionCursor, PartitionData> fetched = new LinkedHashMap<>();
     for (PartitionCursor cursor : requested) {
       PartitionData answer = answers.get(cursor.getPartition());
-      if (answer == null) {
+      if (answer == null
+          && response.hasResponse()
+          && response.responseBody().throttleTimeMs() > 0) {
+        // Above a quota, the broker answers without partitions.
+        cursor.markThrottled();
+      } else if (answer == null) {
         handleError(cursor, Errors.NETWORK_EXCEPTION);
       } else if (answer.errorCode() == Errors.NONE.code()
           && FetchResponse.recordsSize(answer) > 0) {

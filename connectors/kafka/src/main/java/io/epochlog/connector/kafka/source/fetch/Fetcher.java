@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +39,7 @@ public final class Fetcher {
   private boolean running;
   private Runnable changeListener = () -> {};
   private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
+  private volatile IsolationLevel isolationLevel = IsolationLevel.READ_COMMITTED;
 
   public Fetcher(TopicGuard guard) {
     this(guard, new MonotonicClock());
@@ -53,6 +55,14 @@ public final class Fetcher {
 
   public void setMemoryAccount(MemoryAccount newAccount) {
     account = newAccount;
+  }
+
+  public void setIsolationLevel(IsolationLevel newLevel) {
+    isolationLevel = newLevel;
+  }
+
+  IsolationLevel getIsolationLevel() {
+    return isolationLevel;
   }
 
   /** Sets what runs when a queue is opened or closed, or chunks have been removed. */

@@ -95,6 +95,13 @@ final class PartitionCursor {
     state = State.FETCHED;
   }
 
+  /** Records that the broker delays the next fetch for a quota, which counts as an answer. */
+  void markThrottled() {
+    state = State.IDLE;
+    answerNanos = System.nanoTime();
+    queue.markThrottled();
+  }
+
   void markValidated(Optional<Integer> leaderEpoch) {
     validatedEpoch = leaderEpoch;
     state = State.IDLE;
