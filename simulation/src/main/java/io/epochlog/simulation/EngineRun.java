@@ -22,6 +22,7 @@ import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.rpc.proto.CheckpointSender;
 import io.epochlog.rpc.proto.DescribeLogRequest;
 import io.epochlog.rpc.proto.DescribeLogResponse;
@@ -142,7 +143,14 @@ final class EngineRun implements StagingWriter.Listener {
     return host.preparesCheckpoints
         ? checkpoint.toMessage().toBuilder()
             .setRunId(RUN_ID)
-            .setSender(CheckpointSender.newBuilder().setRunId(RUN_ID).setIsStored(isStored))
+            .setSender(
+                CheckpointSender.newBuilder()
+                    .setRunId(RUN_ID)
+                    .setIsStored(isStored)
+                    .addLocations(
+                        CheckpointLocation.newBuilder()
+                            .setEpoch(checkpoint.getEpoch())
+                            .setName("store")))
             .build()
         : checkpoint.toMessage();
   }

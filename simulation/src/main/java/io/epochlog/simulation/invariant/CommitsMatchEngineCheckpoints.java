@@ -1,11 +1,21 @@
 package io.epochlog.simulation.invariant;
 
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.external.ExternalLog;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.World;
+import java.util.stream.IntStream;
 
-/** After a commit of an outside engine, the log has exactly the rows that its checkpoints cover. */
+/**
+ * After a commit of an outside engine, the log has exactly the rows that its checkpoints cover.
+ * While a stored checkpoint is not committed, no other run can continue from its predecessor.
+ */
 public final class CommitsMatchEngineCheckpoints extends Invariant {
+  private boolean hasRecordedAllLocations = true;
+
   /** Creates the invariant. */
   public CommitsMatchEngineCheckpoints(World world) {
     super(world);
@@ -13,6 +23,14 @@ public final class CommitsMatchEngineCheckpoints extends Invariant {
 
   @Override
   public void observeAppliedCommand(Command command) {
+    if (command.hasPrepareCheckpoint()) {
+      SimulatedJob job = world.getJob(command.getPrepareCheckpoint().getLogId());
+      hasRecordedAllLocations &= world.getMetadata().getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
+      require(
+          !hasRecordedAllLocations || !hasUncommittedSavedRows(job) || isOtherRunRefused(job),
+          "another run can replace the stored checkpoint after epoch %d",
+          job.getLog().getCommittedEpoch().value());
+    }
     if (command.hasCommitCuts()) {
       SimulatedJob job = world.getJob(command.getCommitCuts().getCheckpoint().getLogId());
       long epoch = job.getLog().getCommittedEpoch().value();
@@ -27,6 +45,25 @@ public final class CommitsMatchEngineCheckpoints extends Invariant {
             actual,
             expected);
       }
+    }
+  }
+
+  private static boolean hasUncommittedSavedRows(SimulatedJob job) {
+    return IntStream.range(0, job.getVnodeCount())
+        .anyMatch(
+            vnode ->
+                job.getSavedRows().countRowsThrough(vnode, Long.MAX_VALUE)
+                    > job.getLog().getSaved().getSequence(vnode));
+  }
+
+  private boolean isOtherRunRefused(SimulatedJob job) {
+    ExternalLog log = new ExternalLog(job.getLog(), world.getMetadata());
+    try {
+      log.verifyRestore(
+          ExternalCheckpoint.newBuilder().setId(log.describeLog(0).getHead()).build());
+      return false;
+    } catch (RpcException _) {
+      return true;
     }
   }
 }
