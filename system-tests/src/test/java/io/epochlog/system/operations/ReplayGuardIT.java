@@ -300,6 +300,7 @@ class ReplayGuardIT extends WarehouseFixture {
     assertThat(runRefusedCommand("job", "submit", writeFile("job.yaml", same)))
         .contains("both write table app.events");
 
+    executeSql(url, "CREATE SCHEMA archive");
     String other = same.replace("app.events", "archive.events");
     cluster.runCommand("job", "submit", writeFile("job.yaml", other), "--dry-run");
 
