@@ -19,7 +19,8 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
   Set<InputRequirement> findUnprovenRequirements(Set<InputRequirement> gained) throws IOException {
     Set<InputRequirement> unproven = EnumSet.noneOf(InputRequirement.class);
     TopicGuard guard = new TopicGuard(options, gained, schema);
-    if (guard.needsKeyOrder() && hasChangedPartitions()) {
+    if (guard.needsKeyOrder()
+        && (options.state().hasSkippedBarrier(splits) || hasChangedPartitions())) {
       unproven.add(InputRequirement.KEY_ORDER);
       if (options.hasDeletes()) {
         unproven.add(InputRequirement.LATEST_RECORD_PER_KEY);

@@ -78,9 +78,12 @@ public record TopicGuard(
 
   /** Returns whether the splits end at an order barrier, after which the job continues. */
   boolean endsAtBarrier() {
-    return needsKeyOrder()
-        && !requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
-        && !options.state().barrierOffsets().isEmpty();
+    TopicState state = options.state();
+    // Earlier releases requested the barrier for every job.
+    boolean isNeeded =
+        !state.historyEndOffsets().isEmpty()
+            || (needsKeyOrder() && !requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY));
+    return isNeeded && !state.barrierOffsets().isEmpty();
   }
 
   /** Returns the offset at which the split of {@code partition} is finished. */

@@ -22,8 +22,8 @@ import java.util.stream.Stream;
  * @param startOffsets a partition beyond the list starts at offset 0
  * @param startEpochs the leader epoch of each start offset
  * @param endOffsets exclusive; empty if the source has no end
- * @param barrierOffsets where the splits end for an order barrier that an earlier release has
- *     planned; empty once the job has passed it
+ * @param historyEndOffsets where a barrier may follow the records that precede the job, or empty
+ * @param barrierOffsets where the splits end for an order barrier; empty once the job has passed it
  * @param stageEndOffsets where a job waits whose update of {@code partitions} release 0.3.0 or
  *     earlier has not finished; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
@@ -35,6 +35,7 @@ public record TopicState(
     List<Long> startOffsets,
     List<Integer> startEpochs,
     List<Long> endOffsets,
+    List<Long> historyEndOffsets,
     List<Long> barrierOffsets,
     List<Long> stageEndOffsets,
     List<Long> largeColumns,
@@ -45,6 +46,7 @@ public record TopicState(
   static final String START_OFFSETS = "start_offsets";
   static final String START_EPOCHS = "start_epochs";
   static final String END_OFFSETS = "end_offsets";
+  static final String HISTORY_END_OFFSETS = "history_end_offsets";
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
   static final String LARGE_COLUMNS = "stage.large_columns";
   static final String PLACEMENT_GENERATION = "placement_generation";
@@ -57,6 +59,7 @@ public record TopicState(
                   TOPIC_ID,
                   START_OFFSETS,
                   START_EPOCHS,
+                  HISTORY_END_OFFSETS,
                   LARGE_COLUMNS,
                   PLACEMENT_GENERATION,
                   KafkaOptions.KEY_ORDER_CHECK,
@@ -71,12 +74,23 @@ public record TopicState(
         parseOffsets(options, START_OFFSETS),
         parseResolvedNumbers(options, START_EPOCHS).stream().map(Long::intValue).toList(),
         parseOffsets(options, END_OFFSETS),
+        parseResolvedNumbers(options, HISTORY_END_OFFSETS),
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
         SkippedRecords.parse(options));
+  }
+
+  /** Returns whether a job of an earlier release has ignored its barrier, as no sink needed it. */
+  boolean hasSkippedBarrier(List<Split> splits) {
+    return !barrierOffsets.isEmpty()
+        && splits.stream()
+            .anyMatch(
+                split ->
+                    getPosition(split).offset()
+                        > getOrZero(barrierOffsets, Integer.parseInt(split.id())));
   }
 
   boolean isBounded() {

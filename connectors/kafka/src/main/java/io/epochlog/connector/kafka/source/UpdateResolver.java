@@ -39,6 +39,9 @@ final class UpdateResolver {
               SourceFactory.ORDER_BARRIER_KEY,
               TopicState.formatNumbers(stored.state().stageEndOffsets()));
     }
+    if (stored.topicCount() == 1 && stored.state().hasSkippedBarrier(current.splits())) {
+      updated = updated.withOption(SourceFactory.ORDER_BARRIER_KEY);
+    }
     acceptLoss();
     if (!parsed.client().servers().equals(stored.client().servers())) {
       var _ = fetchPartitionCount();
@@ -46,6 +49,10 @@ final class UpdateResolver {
     resolveEnd();
     updated = GapRangeSplitter.splitRanges(updated, current.splits());
     resolveKeyOrderCheck();
+    boolean raisesEnd = TopicState.parse(updated).endsAfter(stored.state());
+    if (raisesEnd) {
+      updated = KeyOrderResolver.requestHistoryBarrier(updated, current.splits());
+    }
     KafkaOptions options = KafkaOptions.parse(updated);
     if (options.declaredPartitionCount() > 0
         && options.declaredPartitionCount() != stored.declaredPartitionCount()) {
@@ -55,13 +62,14 @@ final class UpdateResolver {
       return new PartitionIncrease(current, updated, parsed.keyOrderCheck()).resolveUpdate();
     }
     TopicState state = options.state();
+    boolean lowersEnd =
+        state.isBounded() && (!stored.state().isBounded() || stored.state().endsAfter(state));
     return new SourceUpdate(
         updated,
         TopicSource.listSplitIds(state.endOffsets().size()),
         "",
         /* orderBarrier= */ false,
-        /* dependsOnOffsets= */ state.isBounded()
-            && (!stored.state().isBounded() || stored.state().endsAfter(state)));
+        /* dependsOnOffsets= */ lowersEnd || (raisesEnd && !state.barrierOffsets().isEmpty()));
   }
 
   /** The sinks' check can replace the source's, but saved rows keep it from going back. */
@@ -119,7 +127,9 @@ final class UpdateResolver {
     int partitionCount = topic.partitions().size();
     // A truncated or new log has other records at the offsets that job skip named.
     ConnectorOptions accepted =
-        TopicBaseline.acceptLoss(updated, admin, partitionCount).withOption(SkippedRecords.KEY);
+        TopicBaseline.acceptLoss(updated, admin, partitionCount)
+            .withOption(SkippedRecords.KEY)
+            .withOption(TopicState.HISTORY_END_OFFSETS);
     if (topic.topicId().toString().equals(stored.state().topicId())) {
       return accepted.withOption(
           SourceFactory.ORDER_BARRIER_KEY,

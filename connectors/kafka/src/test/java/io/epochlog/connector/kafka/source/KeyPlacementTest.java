@@ -12,6 +12,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.keyorder.HistoryEnd;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -21,12 +22,14 @@ import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
+import com.google.common.collect.Iterators;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
@@ -283,8 +286,56 @@ class KeyPlacementTest {
         .hasMessageContaining("sink add --replace");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"never", "latest"})
+  void barrierFollowsTheRecordsOfATopicThatGainedPartitionsBeforeTheJob(String end)
+      throws Exception {
+    sendVersion(1);
+    topic.addPartitions(6);
+    setup.setOption("partitioned_by_key", "true").setOption("end", end);
+    SourceJob job = submitJob(EVERY_RECORD);
+    sendVersion(2);
+    job.updateJob(setup.setOption("end"));
+
+    assertThat(job.resumeJob().pollToEnd().getLongs(1)).hasSize(KEY_COUNT).containsOnly(1L);
+    assertThat(job.resumeJob().pollRows(KEY_COUNT).getLongs(1)).containsOnly(2L);
+  }
+
+  /** Partition 0 reports its end before both records, and partition 1 after them. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void historyEndsOnlyAtOffsetsThatMisorderNoKey(long secondId, boolean expectsOffsets)
+      throws Exception {
+    sendRow(0, 1, 1);
+    sendRow(1, secondId, 2);
+    Iterator<List<Long>> answers =
+        Iterators.cycle(
+            List.of(List.of(0L, 0L, 0L, 0L), List.of(0L, 1L, 0L, 0L), List.of(1L, 1L, 0L, 0L)));
+
+    List<Long> offsets =
+        HistoryEnd.findOffsets(
+            KafkaOptions.parse(setup.resolveOptions()), SourceJob.SCHEMA, answers::next);
+
+    assertThat(offsets).isEqualTo(expectsOffsets ? List.of(0L, 1L, 0L, 0L) : List.of());
+  }
+
+  /** Release 0.3.0 wrote offset 1 during a watch, after it had found that CRC32 places the keys. */
   @Test
-  void finishesAStageOfAnEarlierReleaseBeforeItsBarrier() throws Exception {
+  void shardedJobOfAnEarlierReleaseKeepsItsPartitioner() throws Exception {
+    SourceJob job = new SourceJob(setup.resolveOptions().withOption("stage.watch_end_ms", "1799225000000"), KEY_ORDER, FIXED_SPLIT_PER_KEY);
+    jobs.add(job);
+    job.setOffset(0, ByteString.copyFrom(Base64.getDecoder().decode("BAAAAAD//////////38AwICr0a40DQEAAAAAAAAAAQAAAAACAAH7/////////wkAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAHgPjbod1ooKCW0a40")));
+    sendRow(0, 0, 0);
+    sendVersion(1, KeyPlacementTest::placeByMurmur2);
+
+    SourceDriver driver = job.resumeSplit(1);
+
+    assertThat(driver.pollUntilError().message()).contains(MISPLACED);
+    assertThat(driver.getLongs(0)).allMatch(id -> placeByCrc32(id) == 1);
+    assertThat(findUnproven(job, FIXED_SPLIT_PER_KEY)).containsExactly(KEY_ORDER);
+  }
+
+  @Test void finishesAStageOfAnEarlierReleaseBeforeItsBarrier() throws Exception {
     sendRow(0, 1, 1);
     sendRow(3, 1, 2);
     setup.setOption("partitions", "4");

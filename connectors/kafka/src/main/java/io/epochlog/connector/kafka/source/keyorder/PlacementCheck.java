@@ -30,7 +30,7 @@ public final class PlacementCheck {
   }
 
   private final PlacementMatcher matcher;
-  private final CheckpointedClaims checkpoints;
+  private final Supplier<CompletableFuture<CheckpointedClaims.Summary>> summaryRequests;
   private final boolean isEnforced;
   private PlacementClaim claim;
 
@@ -39,14 +39,19 @@ public final class PlacementCheck {
 
   private @Nullable CompletableFuture<CheckpointedClaims.Summary> summary;
 
-  /** Creates the check of a partition. No record was saved under a proposal in {@code saved}. */
-  public PlacementCheck(
+  /** Creates the check of a partition whose offset has the claim {@code saved}. */
+  public PlacementCheck(PlacementClaim saved, PlacementMatcher matcher, CheckpointedClaims claims, boolean isEnforced) {
+    this(saved, matcher, claims::requestSummary, isEnforced);
+  }
+
+  /** No record was saved under a proposal in {@code saved}. */
+  PlacementCheck(
       PlacementClaim saved,
       PlacementMatcher matcher,
-      CheckpointedClaims checkpoints,
+      Supplier<CompletableFuture<CheckpointedClaims.Summary>> summaryRequests,
       boolean isEnforced) {
     this.matcher = matcher;
-    this.checkpoints = checkpoints;
+    this.summaryRequests = summaryRequests;
     this.isEnforced = isEnforced;
     claim = saved.withoutProposal();
   }
@@ -108,7 +113,7 @@ public final class PlacementCheck {
       return common.isEmpty() ? Result.REJECTED : Result.ACCEPTED;
     }
     if (summary == null || summary.isDone()) {
-      summary = checkpoints.requestSummary();
+      summary = summaryRequests.get();
       var _ = summary.whenComplete((_, _) -> inputListener.run());
     }
     return Result.PENDING;

@@ -1,17 +1,9 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
 import com.google.common.collect.Streams;
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.kafka.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.RecordConverter;
 import io.epochlog.connector.kafka.source.TopicAdmin;
-import io.epochlog.connector.kafka.source.TopicScan;
-import io.epochlog.connector.kafka.source.fetch.RecordChunk;
-import io.epochlog.connector.text.InputException;
-import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
@@ -32,17 +24,16 @@ public final class PlacementSample {
   /** Another partitioner agrees with a rule on this many keys with a probability below 2^-30. */
   private static final int MIN_KEY_COUNT = 32;
 
-  private static final int MAX_RECORD_COUNT = 100_000;
+  private static final int MAX_ROW_COUNT = 100_000;
   private static final int RECENT_RECORD_COUNT = 200;
-  private static final VnodeRange VNODES = new VnodeRange(0, 1);
 
   private final KafkaOptions options;
-  private final RecordConverter converter;
+  private final RowScanner scanner;
   private final PlacementMatcher matcher;
   private final KeyHasher hasher;
-  private final RowBatch rows;
+
   private final Set<Long> keyHashes = new HashSet<>();
-  private final BitSet largeColumns = new BitSet();
+
   private PlacementRules rules;
   private @Nullable String mismatch;
 
@@ -50,11 +41,9 @@ public final class PlacementSample {
   public PlacementSample(KafkaOptions options, Schema schema, PlacementRules rules) {
     this.options = options;
     this.rules = rules;
-    options.format().checkJob(schema, Set.of());
-    converter = new RecordConverter(schema, options);
+    scanner = new RowScanner(options, schema);
     matcher = new PlacementMatcher(schema, options);
     hasher = new KeyHasher(schema);
-    rows = new RowBatch(schema);
   }
 
   /** Adds the first records from {@code starts} that the job would read. */
@@ -100,50 +89,29 @@ public final class PlacementSample {
 
   /** Returns the indexes of the columns in which a change event had a large value. */
   public BitSet getLargeColumns() {
-    return largeColumns;
+    return scanner.getLargeColumns();
   }
 
-  private List<PartitionPosition> addRecords(List<Long> starts, List<Long> ends) {
-    int[] recordCounts = new int[ends.size()];
-    return TopicScan.sampleRecords(
-        options,
+  private boolean addRecords(List<Long> starts, List<Long> ends) {
+    int[] rowCounts = new int[ends.size()];
+    return scanner.scanRows(
         starts,
         ends,
-        (partition, chunk, index) ->
+        (record, rows, row) ->
             mismatch == null
-                && recordCounts[partition]++ <= MAX_RECORD_COUNT / ends.size()
-                && addRecord(partition, chunk, index));
+                && rowCounts[record.getPartition()]++ <= MAX_ROW_COUNT / ends.size()
+                && addRow(record, rows, row));
   }
 
   /** Returns whether a rule is left. */
-  private boolean addRecord(int partition, RecordChunk chunk, int index) {
-    while (true) {
-      // A sample starts at any offset, so no record is checked against earlier ones.
-      FieldHistory history = new FieldHistory();
-      converter.setFieldHistory(partition, history);
-      rows.clear();
-      try {
-        converter.appendRow(partition, chunk, index, rows, VNODES);
-        largeColumns.or(history.getLargeColumns());
-        addRows(converter.getRecord(partition, chunk, index));
-        return mismatch == null;
-      } catch (InputException _) {
-        return true;
-      } catch (DecoderUnavailableException e) {
-        e.waitForRetry();
-      }
+  private boolean addRow(SourceRecord record, RowBatch rows, int row) {
+    rules = matcher.filterRules(rules, record, rows, row);
+    if (keyHashes.size() < MIN_KEY_COUNT) {
+      keyHashes.add(hasher.computeHash(rows, row));
     }
-  }
-
-  private void addRows(SourceRecord record) {
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      rules = matcher.filterRules(rules, record, rows, row);
-      if (keyHashes.size() < MIN_KEY_COUNT) {
-        keyHashes.add(hasher.computeHash(rows, row));
-      }
-      if (rules.isEmpty()) {
-        mismatch = options.describePosition(record.getPartition(), record.getOffset());
-      }
+    if (rules.isEmpty()) {
+      mismatch = options.describePosition(record.getPartition(), record.getOffset());
     }
+    return mismatch == null;
   }
 }
