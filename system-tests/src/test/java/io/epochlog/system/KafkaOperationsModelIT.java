@@ -33,8 +33,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Mixes an operator's commands with topic growth and rejected records in a seeded order, follows
- * the advice of every stop and refusal, and compares each keyed table with a model.
+ * Mixes an operator's commands with partition increases and rejected records in a seeded order,
+ * follows the advice of every stop and refusal, and compares each keyed table with a model.
  */
 class KafkaOperationsModelIT {
   private static final int KEY_COUNT = 200;
@@ -43,7 +43,7 @@ class KafkaOperationsModelIT {
   private static final String BY_POSITION = "unordered_rows: by_position";
 
   private enum Operation {
-    GROW_TOPIC,
+    ADD_PARTITIONS,
     SEND_REJECTED_RECORD,
     PAUSE_SINK,
     ADD_SINK,
@@ -93,14 +93,15 @@ class KafkaOperationsModelIT {
     tablesBySinkName.put("first", new Table("first_" + seed, VERSIONED, new HashMap<>()));
     cluster.runCommand("job", "submit", writeJob());
     List<Operation> operations = new ArrayList<>(List.of(Operation.values()));
-    operations.addAll(List.of(Operation.GROW_TOPIC, Operation.GROW_TOPIC, Operation.ADD_SINK));
+    operations.addAll(
+        List.of(Operation.ADD_PARTITIONS, Operation.ADD_PARTITIONS, Operation.ADD_SINK));
     Collections.shuffle(operations, random);
     operations.add(Operation.REWIND_SINK);
 
     for (Operation operation : operations) {
       sendRows();
       switch (operation) {
-        case GROW_TOPIC -> growTopic();
+        case ADD_PARTITIONS -> addPartitions();
         case SEND_REJECTED_RECORD -> sendRejectedRecord();
         case PAUSE_SINK -> pauseSink();
         case ADD_SINK -> addSink("added_" + seed + "_" + ++sinkCount);
@@ -136,7 +137,9 @@ class KafkaOperationsModelIT {
     topic.sendRecords(records);
   }
 
-  private void growTopic() throws Exception {
+  /** {@link KafkaKeyOrderModelIT} covers the stop of a job that is behind. */
+  private void addPartitions() throws Exception {
+    waitUntilSaved();
     partitionCount += 1 + random.nextInt(2);
     topic.addPartitions(partitionCount);
   }
@@ -178,7 +181,7 @@ class KafkaOperationsModelIT {
     tablesBySinkName.put(replaced + "_next", table);
   }
 
-  /** Restores the newest table without a key table to before a growth. */
+  /** Restores the newest table without a key table to before an increase. */
   private void rewindSink() throws Exception {
     checkTables();
     String name = List.copyOf(tablesBySinkName.keySet()).getLast();
@@ -191,7 +194,7 @@ class KafkaOperationsModelIT {
         "DROP TABLE IF EXISTS saved_rows, saved_progress; CREATE TABLE saved_rows AS TABLE %s; CREATE TABLE saved_progress AS SELECT * FROM epochlog_progress WHERE sink_id = '%s'"
             .formatted(table.name(), sinkId));
     sendRows();
-    growTopic();
+    addPartitions();
     sendRows();
     checkTables();
     cluster.runCommand("sink", "pause", JOB, name);
@@ -209,18 +212,13 @@ class KafkaOperationsModelIT {
 
   private void updatePartitions() throws IOException {
     sourceOptions.put("partitions", Integer.toString(partitionCount));
-    String errors = cluster.tryCommand("job", "update", writeJob()).errors();
-    if (!errors.isEmpty()) {
-      assertThat(errors).contains("set trust_timestamps: true");
-      sourceOptions.put("trust_timestamps", "true");
-      cluster.runCommand("job", "update", writeJob());
-    }
+    cluster.runCommand("job", "update", writeJob());
   }
 
   private void waitUntilSaved() throws IOException {
     boolean isDeclared = Integer.toString(partitionCount).equals(sourceOptions.get("partitions"));
     JobStatus job =
-        await("all rows, or a stop at the growth")
+        await("all rows, or a stop at the increase")
             .atMost(Duration.ofMinutes(2))
             .until(
                 () -> cluster.getAdmin().getJobStatus(JOB),
@@ -255,7 +253,7 @@ class KafkaOperationsModelIT {
             .atMost(Duration.ofMinutes(2))
             .until(() -> getSink(name).getBacklogRows() == 0);
       }
-      assertThat(queryVersions(entry.getValue().name()))
+      assertThat(queryVersions(postgres, entry.getValue().name()))
           .as(entry.getKey())
           .isEqualTo(entry.getValue().expectedVersions());
     }
@@ -268,9 +266,10 @@ class KafkaOperationsModelIT {
         .orElseThrow();
   }
 
-  private static Map<Long, Long> queryVersions(String tableName) throws SQLException {
+  static Map<Long, Long> queryVersions(PostgresServer server, String tableName)
+      throws SQLException {
     Map<Long, Long> stored = new HashMap<>();
-    try (Connection connection = postgres.openConnection();
+    try (Connection connection = server.openConnection();
         ResultSet row =
             connection.createStatement().executeQuery("SELECT id, v FROM " + tableName)) {
       while (row.next()) {

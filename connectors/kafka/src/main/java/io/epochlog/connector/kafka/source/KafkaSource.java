@@ -69,6 +69,7 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
             name -> KafkaOptions.parse(previousTopics.selectOptions(previous, name))));
   }
 
+  @Override
   public boolean checksKeyPlacement() {
     return topics.getFirst().getOptions().keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE;
   }

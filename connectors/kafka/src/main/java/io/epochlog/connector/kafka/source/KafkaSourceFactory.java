@@ -14,8 +14,6 @@ import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
-import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
-import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,28 +50,7 @@ public final class KafkaSourceFactory implements SourceFactory {
       throws IOException {
     return TopicSet.parse(options)
         .resolveOptions(
-            resolveOptions(options),
-            (_, topic) ->
-                selectKeyOrderCheck(KafkaOptions.parse(topic), schema).storeChoice(topic));
-  }
-
-  private static KafkaOptions.KeyOrderCheck selectKeyOrderCheck(KafkaOptions options, Schema schema)
-      throws IOException {
-    if (options.keyOrderCheck() != KafkaOptions.KeyOrderCheck.AUTO) {
-      return options.keyOrderCheck();
-    }
-    if (schema.key().isEmpty() || options.topicCount() > 1) {
-      return KafkaOptions.KeyOrderCheck.SINK;
-    }
-    if (!options.canMoveKeys(schema)) {
-      return KafkaOptions.KeyOrderCheck.SOURCE;
-    }
-    PlacementSample sample = new PlacementSample(options, schema, PlacementRules.ALL);
-    sample.addRecentRecords();
-    sample.addUnreadRecords(options.state().startOffsets());
-    return sample.isConclusive()
-        ? KafkaOptions.KeyOrderCheck.SOURCE
-        : KafkaOptions.KeyOrderCheck.SINK;
+            resolveOptions(options), (_, topic) -> KeyOrderResolver.resolveOptions(topic, schema));
   }
 
   /** Fixes the topic's id and the start and end offsets, so that no restart can change them. */

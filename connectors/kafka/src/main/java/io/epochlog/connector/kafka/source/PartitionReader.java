@@ -11,6 +11,7 @@ import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
 import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.text.InputException;
@@ -52,6 +53,9 @@ final class PartitionReader {
   /** Null if no key can be in two partitions. */
   private final @Nullable PlacementCheck placement;
 
+  /** Null unless an upsert passes gaps although its key comes from the value. */
+  private final @Nullable RecordKeyCheck recordKeys;
+
   private final long endOffset;
 
   /** The end offset, or the end of the stage if that comes first. */
@@ -69,6 +73,7 @@ final class PartitionReader {
   private @Nullable ChunkQueue queue;
 
   private int recordIndex;
+  private boolean followsNewGap;
   private @Nullable SplitError rejection;
   private long rejectionNanos;
   private long rejectedOffset;
@@ -82,7 +87,8 @@ final class PartitionReader {
       RecordHandler handler,
       PendingDeadLetters letters,
       LaterEventSearch laterEvents,
-      @Nullable PlacementCheck placement) {
+      @Nullable PlacementCheck placement,
+      @Nullable RecordKeyCheck recordKeys) {
     options = guard.options();
     this.split = split;
     this.splitId = splitId;
@@ -92,6 +98,7 @@ final class PartitionReader {
     this.letters = letters;
     this.guard = guard;
     this.placement = placement;
+    this.recordKeys = recordKeys;
     encodedClaim = PlacementClaim.getClaim(options, split);
     history = new PartitionHistory(split.offset());
     for (long column : options.state().largeColumns()) {
@@ -213,45 +220,59 @@ final class PartitionReader {
     return result != PlacementCheck.Result.PENDING;
   }
 
-  /** Removes the rows from {@code firstRow} unless they pass. Returns whether the record does. */
+  /** Returns whether the rows from {@code firstRow}, those of the next record, may be saved. */
   private boolean checkPlacement(RecordChunk chunk, RowBatch output, int firstRow) {
     if (placement == null) {
       return true;
     }
-    PlacementCheck.Result result = PlacementCheck.Result.PENDING;
-    try {
-      result =
-          placement.checkRows(handler.getRecord(partition, chunk, recordIndex), output, firstRow);
-    } finally {
-      if (result != PlacementCheck.Result.ACCEPTED) {
-        output.removeRows(firstRow, output.getRowCount());
-      }
+    PlacementCheck.Result result =
+        placement.checkRows(handler.getRecord(partition, chunk, recordIndex), output, firstRow);
+    if (result != PlacementCheck.Result.ACCEPTED) {
+      rejectedOffset = chunk.getEntry(recordIndex).offset();
+      rejection = null;
     }
-    if (result == PlacementCheck.Result.ACCEPTED) {
+    if (result == PlacementCheck.Result.REJECTED) {
+      stopAtMisplacement();
+    }
+    return result == PlacementCheck.Result.ACCEPTED;
+  }
+
+  private boolean checkRecordKey(RecordChunk chunk, RowBatch output, int row) {
+    if (recordKeys == null
+        || !followsNewGap
+        || row == output.getRowCount()
+        || recordKeys.namesRow(handler.getRecord(partition, chunk, recordIndex), output, row)) {
       return true;
     }
     rejectedOffset = chunk.getEntry(recordIndex).offset();
-    if (result == PlacementCheck.Result.PENDING) {
-      rejection = null;
-    } else if (options.state().skippedRecords().containsRecord(partition, rejectedOffset)) {
+    stopAtRecord(
+        describeRecord(chunk)
+            + ": the record key is not the schema's key, although tombstones: delete needs that, and compaction has removed unread records, so upsert may lack rows; set tombstones: skip, run job update, and reload this partition's rows from their origin");
+    return false;
+  }
+
+  /** Returns whether {@code job skip} has named the next record, which has not passed a check. */
+  private boolean skipOrStop(RecordChunk chunk) {
+    if (rejection != null
+        && options.state().skippedRecords().containsRecord(partition, rejectedOffset)) {
       LOG.warn("{}: skipped the record because job skip named it", describeRecord(chunk));
       return true;
-    } else {
-      stopAtMisplacement();
     }
     closeQueue();
     return false;
   }
 
   private void stopAtMisplacement() {
+    stopAtRecord(
+        guard.describeMisplacement(options.describePosition(partition, rejectedOffset))
+            + ", run job update, and reload any keys that a producer has moved");
+  }
+
+  private void stopAtRecord(String error) {
     rejection =
         new SplitError(
-            "%s, run job update, and reload any keys that a producer has moved; or drop the record with epochlog job skip JOB %s:%d:%d"
-                .formatted(
-                    guard.describeMisplacement(options.describePosition(partition, rejectedOffset)),
-                    options.topic(),
-                    partition,
-                    rejectedOffset),
+            "%s; or drop the record with epochlog job skip JOB %s:%d:%d"
+                .formatted(error, options.topic(), partition, rejectedOffset),
             /* inputRejected= */ true);
     rejectionNanos = System.nanoTime();
   }
@@ -275,6 +296,7 @@ final class PartitionReader {
       long valueBytesLimit,
       Runnable inputListener) {
     int firstIndex = recordIndex;
+    followsNewGap = recordKeys != null && recordKeys.followsNewGap(partition, chunk.getEnd());
     decoderError = null;
     try {
       while (hasRecord(chunk)
@@ -304,7 +326,16 @@ final class PartitionReader {
       int rowCount = output.getRowCount();
       handler.appendRow(partition, chunk, recordIndex, output, split.vnodes());
       split.shiftVnodes(output, rowCount);
-      return checkPlacement(chunk, output, rowCount);
+      boolean isAccepted = false;
+      try {
+        isAccepted =
+            checkRecordKey(chunk, output, rowCount) && checkPlacement(chunk, output, rowCount);
+      } finally {
+        if (!isAccepted) {
+          output.removeRows(rowCount, output.getRowCount());
+        }
+      }
+      return isAccepted || skipOrStop(chunk);
     } catch (InputException e) {
       rejectedOffset = chunk.getEntry(recordIndex).offset();
       boolean hasTopic = options.deadLetters().isEnabled();

@@ -13,7 +13,8 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /**
  * Checks what the brokers say about the topic against what the job and its sinks rely on.
  *
- * @param takesKeyFromRecordKey whether compaction keeps the last record of each schema key
+ * @param takesKeyFromRecordKey whether a record key names a row, as the source of its key columns
+ *     or of its deletion
  */
 public record TopicGuard(
     KafkaOptions options,
@@ -25,7 +26,8 @@ public record TopicGuard(
     this(
         options,
         requirements,
-        options.format().takesKeyFromRecordKey(schema),
+        options.format().takesKeyFromRecordKey(schema)
+            || options.tombstones() == KafkaOptions.Tombstones.DELETE,
         options.format().hasKeyColumnFrom(schema, "$topic"));
   }
 

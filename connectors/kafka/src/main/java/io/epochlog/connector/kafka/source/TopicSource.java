@@ -14,6 +14,7 @@ import io.epochlog.connector.kafka.source.deadletter.PartitionBackups;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
+import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
 import io.epochlog.connector.kafka.source.keyorder.CheckpointedClaims;
 import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
@@ -101,6 +102,12 @@ final class TopicSource {
     RecordHandler handler = new RecordHandler(schema, options);
     Supplier<DeadLetterFactory> letterFactory =
         Suppliers.memoize(() -> new DeadLetterFactory(options, schema));
+    boolean checksRecordKeys =
+        guard.requirements().contains(InputRequirement.LATEST_RECORD_PER_KEY)
+            && options.tombstones() == KafkaOptions.Tombstones.DELETE
+            && !options.format().hasChangeEvents()
+            && !options.format().takesKeyFromRecordKey(schema);
+    RecordKeyCheck recordKeys = checksRecordKeys ? new RecordKeyCheck(schema, options) : null;
     PlacementMatcher matcher = new PlacementMatcher(schema, options);
     return splits.stream()
         .map(
@@ -124,7 +131,8 @@ final class TopicSource {
                             matcher,
                             claims,
                             guard.enforcesPlacement())
-                        : null))
+                        : null,
+                    recordKeys))
         .toList();
   }
 

@@ -7,6 +7,7 @@ import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
@@ -16,12 +17,14 @@ import io.epochlog.connector.kafka.source.keyorder.HistoryEnd;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,6 @@ import java.util.Set;
 import java.util.function.LongToIntFunction;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32;
-import com.google.common.collect.Iterators;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
@@ -264,6 +266,21 @@ class KeyPlacementTest {
     assertThat(job.updateJob(setup.setOption("partitions", "6")).orderBarrier()).isFalse();
   }
 
+  /** The reader of partition 0 does not run between the move and the increase. */
+  @Test
+  void addsNoBarrierIfAnUnfetchedRecordWasOvertaken() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    sendRow(0, 1, 1);
+    sendRow(1, 1, 2);
+    job.resumeSplit(1).pollRows(1);
+    topic.addPartitions(6);
+
+    boolean hasBarrier = job.updateJob(setup.setOption("partitions", "6")).orderBarrier();
+
+    ExpectedFailure.assertFailsWith(
+        "barrier", () -> assertThat(hasBarrier).as("barrier").isFalse());
+  }
+
   @Test
   void addsNoBarrierIfTheJobHasPassedTheIncrease() throws Exception {
     SourceJob job = submitJob(EVERY_RECORD);
@@ -322,9 +339,18 @@ class KeyPlacementTest {
   /** Release 0.3.0 wrote offset 1 during a watch, after it had found that CRC32 places the keys. */
   @Test
   void shardedJobOfAnEarlierReleaseKeepsItsPartitioner() throws Exception {
-    SourceJob job = new SourceJob(setup.resolveOptions().withOption("stage.watch_end_ms", "1799225000000"), KEY_ORDER, FIXED_SPLIT_PER_KEY);
+    SourceJob job =
+        new SourceJob(
+            setup.resolveOptions().withOption("stage.watch_end_ms", "1799225000000"),
+            KEY_ORDER,
+            FIXED_SPLIT_PER_KEY);
     jobs.add(job);
-    job.setOffset(0, ByteString.copyFrom(Base64.getDecoder().decode("BAAAAAD//////////38AwICr0a40DQEAAAAAAAAAAQAAAAACAAH7/////////wkAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAHgPjbod1ooKCW0a40")));
+    job.setOffset(
+        0,
+        ByteString.copyFrom(
+            Base64.getDecoder()
+                .decode(
+                    "BAAAAAD//////////38AwICr0a40DQEAAAAAAAAAAQAAAAACAAH7/////////wkAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAHgPjbod1ooKCW0a40")));
     sendRow(0, 0, 0);
     sendVersion(1, KeyPlacementTest::placeByMurmur2);
 
@@ -335,7 +361,8 @@ class KeyPlacementTest {
     assertThat(findUnproven(job, FIXED_SPLIT_PER_KEY)).containsExactly(KEY_ORDER);
   }
 
-  @Test void finishesAStageOfAnEarlierReleaseBeforeItsBarrier() throws Exception {
+  @Test
+  void finishesAStageOfAnEarlierReleaseBeforeItsBarrier() throws Exception {
     sendRow(0, 1, 1);
     sendRow(3, 1, 2);
     setup.setOption("partitions", "4");

@@ -250,6 +250,22 @@ class MissingRecordsTest {
   }
 
   @Test
+  void upsertWithDeletingTombstonesPassesAGapWhileRecordKeysNameTheirRows() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    setup.setOption("tombstones", "delete");
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      overwriteKey("1", 0, formatRow(1, 1), formatRow(1, 2));
+      assertThat(job.resumeJob().pollRows(2).getLongs(0)).containsExactly(1L, 100L);
+
+      sendRecord("1", formatRow(2, 1));
+      assertThat(pollOutcome(job)).contains("offset 3: the record key is not", "tombstones: skip");
+
+      job.updateJob(setup.setOption("tombstones", "skip"));
+      assertThat(pollOutcome(job)).isEqualTo("first id 2");
+    }
+  }
+
+  @Test
   void gapStopsUpsertIfItReadWhileTheRetentionWasLowered() throws Exception {
     setup.takeKeyFromRecordKey();
     topic.enableCompaction(LONG_RETENTION);

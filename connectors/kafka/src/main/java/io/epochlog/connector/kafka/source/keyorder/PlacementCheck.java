@@ -6,6 +6,7 @@ import io.epochlog.core.row.RowBatch;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,11 @@ public final class PlacementCheck {
   private @Nullable CompletableFuture<CheckpointedClaims.Summary> summary;
 
   /** Creates the check of a partition whose offset has the claim {@code saved}. */
-  public PlacementCheck(PlacementClaim saved, PlacementMatcher matcher, CheckpointedClaims claims, boolean isEnforced) {
+  public PlacementCheck(
+      PlacementClaim saved,
+      PlacementMatcher matcher,
+      CheckpointedClaims claims,
+      boolean isEnforced) {
     this(saved, matcher, claims::requestSummary, isEnforced);
   }
 
@@ -106,11 +111,15 @@ public final class PlacementCheck {
         && summary.state() == Future.State.SUCCESS
         && summary.resultNow().proposalIds().contains(claim.proposalId())) {
       savedRules = summary.resultNow().savedRules();
-      PlacementRules common =
-          summary.resultNow().commonRules().intersectWith(claim.proposedRules());
+      boolean isAgreed =
+          !summary.resultNow().commonRules().intersectWith(claim.proposedRules()).isEmpty();
+      // The claim must not shrink to the common rules: fewer rules admit records that no other
+      // partition has agreed to.
       claim =
-          common.isEmpty() ? claim.withoutProposal() : claim.withRules(common, /* agreed= */ true);
-      return common.isEmpty() ? Result.REJECTED : Result.ACCEPTED;
+          isAgreed
+              ? claim.withRules(claim.proposedRules(), /* agreed= */ true)
+              : claim.withoutProposal();
+      return isAgreed ? Result.ACCEPTED : Result.REJECTED;
     }
     if (summary == null || summary.isDone()) {
       summary = summaryRequests.get();

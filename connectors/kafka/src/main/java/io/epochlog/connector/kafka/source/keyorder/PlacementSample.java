@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import com.google.common.collect.Streams;
 import io.epochlog.connector.kafka.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +52,13 @@ public final class PlacementSample {
         TopicAdmin.runQuery(
             options,
             admin -> {
+              List<Long> latest = admin.fetchOffsets(starts.size(), OffsetSpec.latest());
               List<Long> ends =
-                  Streams.mapWithIndex(
-                          admin.fetchOffsets(starts.size(), OffsetSpec.latest()).stream(),
-                          (end, partition) ->
-                              Math.min(end, options.state().getEndOffset((int) partition)))
+                  IntStream.range(0, starts.size())
+                      .mapToObj(
+                          partition ->
+                              Math.min(
+                                  latest.get(partition), options.state().getEndOffset(partition)))
                       .toList();
               return addRecords(admin.skipDeletedOffsets(starts), ends);
             });

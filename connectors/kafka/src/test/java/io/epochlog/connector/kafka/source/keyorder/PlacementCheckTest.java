@@ -114,7 +114,7 @@ class PlacementCheckTest {
   @Test
   void savesNoKeyInTwoPartitionsAndStopsOnlyForTwoPartitioners() {
     int rejectionCount = 0;
-    for (int seed = 0; seed < 3000; seed++) {
+    for (int seed = 0; seed < 5000; seed++) {
       Agreement agreement = new Agreement(seed);
       agreement.runSteps(/* mixesPartitioners= */ seed % 2 == 0);
       assertThat(seed % 2 == 0 || agreement.rejectionCount == 0).as("seed %d", seed).isTrue();
