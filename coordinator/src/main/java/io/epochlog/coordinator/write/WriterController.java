@@ -5,14 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.DiskController;
-import io.epochlog.coordinator.blobs.ExtentVerifier;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.coordinator.plan.Planner;
-import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.Plan;
-import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
@@ -20,10 +16,6 @@ import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
-import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
-import io.epochlog.coordinator.write.checkpoint.CheckpointTimer;
-import io.epochlog.coordinator.write.checkpoint.CompletionRecorder;
-import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
@@ -59,21 +51,15 @@ public final class WriterController {
 
   private final Term term;
   private final LogState log;
-  private final WorkerRegistry workers;
   private final BlobService blobs;
-  private final ExtentVerifier extents;
   private final DiskController disks;
   private final Runnable onCheckpoint;
-  private final CommandQueue commands;
-  private final CompletionRecorder completions;
+  private final WriterGroupManager group;
+  private final CheckpointPipeline checkpoints;
   private final WriterPolls polls;
-  private final BarrierSchedule schedule;
-  private final VnodeLoadMeter loads;
-  private final CheckpointTimer timer;
   private final WriterFailureDetector failureDetector;
   private final LongPolls reportReplies;
   private WriterState state = new WriterState.Idle();
-  private @Nullable ScheduledTask barrierTimer;
   private long rollbackCount;
   private boolean deadlineStarted;
 
@@ -87,20 +73,16 @@ public final class WriterController {
       Runnable onCheckpoint) {
     this.term = term;
     this.log = log;
-    this.workers = workers;
     this.blobs = blobs;
-    extents = new ExtentVerifier(term, blobs.getNodes());
     disks = blobs.getDisks();
     this.onCheckpoint = onCheckpoint;
-    commands = term.getSharedCommands();
-    completions = new CompletionRecorder(term, log, backgroundCommands);
+    group = new WriterGroupManager(term, log, workers);
+    checkpoints =
+        new CheckpointPipeline(term, log, blobs.getNodes(), backgroundCommands, this::advanceState);
     polls =
         new WriterPolls(
             term, log, blobs, term.getOptions().pollTimeouts()::getWriterTimeout, new PollDriver());
     reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
-    schedule = new BarrierSchedule(term.getLoop(), log);
-    loads = new VnodeLoadMeter(term, log);
-    timer = new CheckpointTimer(term.getLoop(), log);
     failureDetector = new WriterFailureDetector(term, log, workers, blobs.getNodes());
   }
 
@@ -113,7 +95,7 @@ public final class WriterController {
     }
     polls.releaseDuePolls();
     reportReplies.releaseExpired();
-    loads.sampleLoads();
+    group.sampleLoads();
     if (getNanosUntilBarrier() == 0) {
       startDeadline();
     }
@@ -124,11 +106,10 @@ public final class WriterController {
       changeState(new WriterState.Running(current));
     }
     switch (state) {
-      case WriterState.Idle _
-          when workers.getAvailableWorkers().isEmpty() && blobs.hasDegradedOpenBlob(log) ->
+      case WriterState.Idle _ when !group.hasAvailableWorker() && blobs.hasDegradedOpenBlob(log) ->
           closeOpenBlobs();
       case WriterState.Idle _ -> startGeneration(PhaseKind.RECOVERY);
-      case WriterState.Starting _ when needsRescale() -> startGeneration(PhaseKind.RESCALE);
+      case WriterState.Starting _ when group.needsRescale() -> startGeneration(PhaseKind.RESCALE);
       case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
       case WriterState.Cutting(WriterGeneration current) when current.areReportsComplete() ->
           commitCheckpoint(current);
@@ -183,7 +164,7 @@ public final class WriterController {
       }
       startDeadline();
       failureDetector.recordReport(report);
-      timer.recordReport(report.getWorker().getNodeId());
+      checkpoints.recordReport(report);
       if (current.findOpenPhase() == null || current.areReportsComplete()) {
         advanceState();
       }
@@ -230,12 +211,12 @@ public final class WriterController {
         0,
         isBarrierIssued()
             ? requireNonNull(findGeneration()).getBarrierCutNanos() - term.getLoop().getNanoTime()
-            : schedule.getNanosUntilDue());
+            : checkpoints.getNanosUntilDue());
   }
 
   /** Adds the completion time of {@code checkpoint}, whose replication may still be pending. */
   public CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
-    return completions.addCompletion(checkpoint);
+    return checkpoints.addCompletion(checkpoint);
   }
 
   /** Returns whether the writers of a generation have all started. */
@@ -269,14 +250,7 @@ public final class WriterController {
         state,
         next);
     state = next;
-    cancelBarrierTimer();
-  }
-
-  private void cancelBarrierTimer() {
-    if (barrierTimer != null) {
-      barrierTimer.cancel();
-      barrierTimer = null;
-    }
+    checkpoints.cancelBarrierTimer();
   }
 
   private @Nullable WriterGeneration findGeneration() {
@@ -304,7 +278,7 @@ public final class WriterController {
             + ": "
             + cause);
     rollbackCount += state instanceof WriterState.Active ? 1 : 0;
-    schedule.recordAbort();
+    checkpoints.recordAbort();
     dropGeneration();
   }
 
@@ -315,45 +289,18 @@ public final class WriterController {
     reportReplies.releaseAll();
   }
 
-  private boolean needsRescale() {
-    Plan plan = log.getWriters().getPlan();
-    return plan.getParallelism() != log.getSpec().getParallelism()
-        || plan.getColumnCount() != log.getSpec().getSchema().getColumnsCount()
-        || plan.getSplitCount() != log.getSplits().getSplitCount()
-        || workers.needsRebalance(
-            log.getId().toString(),
-            plan,
-            createPlanner()
-                .countWriterWorkers(plan.getParallelism(), log.getSplits().getRangeCount()));
-  }
-
-  private Planner createPlanner() {
-    return new Planner(
-        workers.getAvailableWorkers(log.getId().toString()),
-        log.getSpec().getVnodeCount(),
-        log.getId().toString());
-  }
-
   private void startGeneration(PhaseKind kind) {
-    if (log.hasInputEnded()
-        || !log.getSpec().hasSource()
-        || workers.getAvailableWorkers().isEmpty()
-        || workers.isWaitingForWorkers(log.getWriters().getPlan())) {
+    if (!group.canPlanWriters()) {
       return;
     }
     if (state instanceof WriterState.Active) {
       dropGeneration();
     }
-    Plan.Builder plan =
-        createPlanner()
-            .planWriters(
-                log.getSpec().getParallelism(), log.getSplits().getRangeCount(), loads.getLoads())
-            .setColumnCount(log.getSpec().getSchema().getColumnsCount())
-            .setSplitCount(log.getSplits().getSplitCount());
+    Plan plan = group.planWriters();
     long number = log.getWriters().getGeneration().value() + 1;
     changeState(new WriterState.Planned());
     awaitCommand(
-        submitGeneration(plan.build()),
+        group.submitGeneration(plan),
         () -> {
           if (log.getWriters().getGeneration().value() != number) {
             abortGeneration("a change of the job replaced the generation");
@@ -379,47 +326,17 @@ public final class WriterController {
   /** Without a worker, a generation that never runs closes the blobs of its predecessor. */
   private void closeOpenBlobs() {
     changeState(new WriterState.Planned());
-    awaitCommand(submitGeneration(log.getWriters().getPlan()), this::dropGeneration);
-  }
-
-  private CompletableFuture<CommandResult> submitGeneration(Plan plan) {
-    return commands.submitBatched(
-        Command.newBuilder()
-            .setStartGeneration(
-                StartGeneration.newBuilder()
-                    .setLogId(log.getId().toString())
-                    .setGeneration(log.getWriters().getGeneration().value() + 1)
-                    .setPlan(plan)));
+    awaitCommand(group.submitGeneration(log.getWriters().getPlan()), this::dropGeneration);
   }
 
   /** A rescale and the end of the input do not wait for the rest of the interval. */
   private void issueBarrierWhenDue(WriterGeneration current) {
-    schedule.startIfNew();
-    if (schedule.followInterval()) {
-      cancelBarrierTimer();
-    }
-    int writerCount = current.getSessions().getWriterCount();
-    long waitNanos = schedule.getNanosUntilAnnouncement(writerCount);
-    if (current.needsFinalBarrier()
-        || waitNanos <= 0
-        || needsRescale()
-        || needsEarlyBarrier(current)) {
-      long cutNanos = schedule.chooseCutNanos(writerCount);
-      schedule.recordBarrier(cutNanos);
-      timer.recordBarrier(cutNanos);
-      current.openCheckpoint(cutNanos);
+    if (checkpoints.tryOpenCheckpoint(
+        current,
+        () -> current.needsFinalBarrier() || group.needsRescale() || needsEarlyBarrier(current))) {
       deadlineStarted = false;
       changeState(new WriterState.Cutting(current));
-      polls.releaseGradually((cutNanos - term.getLoop().getNanoTime()) / 2);
-    } else if (barrierTimer == null) {
-      barrierTimer =
-          term.getLoop()
-              .schedule(
-                  Duration.ofNanos(waitNanos),
-                  () -> {
-                    barrierTimer = null;
-                    advanceState();
-                  });
+      polls.releaseGradually((current.getBarrierCutNanos() - term.getLoop().getNanoTime()) / 2);
     }
   }
 
@@ -440,18 +357,14 @@ public final class WriterController {
   private void commitCheckpoint(WriterGeneration current) {
     changeState(new WriterState.Committing(current));
     awaitCommand(
-        extents
-            .verifyExtents(current.listExtents())
-            .thenCompose(_ -> current.submitCommit(commands, schedule)),
+        checkpoints.commitCheckpoint(current.getOpenCheckpoint()),
         () -> completeCheckpoint(current));
   }
 
   private void completeCheckpoint(WriterGeneration current) {
-    completions.recordCompletion(current.getBarrierEpoch());
-    timer.recordCommit();
+    checkpoints.recordCommit(current.getBarrierEpoch());
     current.closeCheckpoint(polls);
     changeState(new WriterState.Running(current));
-    schedule.recordCheckpoint();
     onCheckpoint.run();
     reportReplies.releaseAll();
     if (log.hasInputEnded()) {
@@ -462,7 +375,7 @@ public final class WriterController {
               + log.getCommittedEpoch());
       dropGeneration();
       term.invalidateAssignments();
-    } else if (needsRescale()) {
+    } else if (group.needsRescale()) {
       startGeneration(PhaseKind.RESCALE);
     }
   }
@@ -509,7 +422,7 @@ public final class WriterController {
           .setBarrierEpoch(current.getBarrierEpoch())
           .setBarrierDelayUs(Math.max(0, Math.ceilDiv(cutDelayNanos, 1_000)))
           .setNextBarrierInMs(
-              Math.max(0, TimeUnit.NANOSECONDS.toMillis(schedule.getNanosUntilDue())))
+              Math.max(0, TimeUnit.NANOSECONDS.toMillis(checkpoints.getNanosUntilDue())))
           .setRowsPerSecond(
               log.getSpec().getSource().getRowsPerSecond()
                   * current.getSessions().getSourceShare(session));

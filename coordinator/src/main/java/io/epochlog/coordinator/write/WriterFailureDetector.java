@@ -12,7 +12,6 @@ import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -51,16 +50,11 @@ final class WriterFailureDetector {
   /** Records a report that the open phase has accepted. */
   void recordReport(ReportPhaseRequest report) {
     followGeneration();
-    VnodeCounts counts = report.getSegment().getCounts();
-    long storedBytes = 0;
-    for (int index = 0; index < counts.getStoredBytesCount(); index++) {
-      storedBytes += counts.getStoredBytes(index);
-    }
     monitor.recordReport(
         new WriterSample(
             report.getWorker().getNodeId(),
             term.getLoop().getNanoTime() - phaseStartNanos,
-            storedBytes,
+            PendingCheckpoint.sumStoredBytes(report),
             report.getSaturated()));
   }
 

@@ -3,26 +3,16 @@ package io.epochlog.coordinator.write;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.phase.PhaseTracker;
+import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.coordinator.proto.CommandResult;
-import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.term.CommandQueue;
-import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
-import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.VnodeCounts;
 import io.epochlog.rpc.proto.WriterPosition;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +24,7 @@ final class WriterGeneration {
   private final LogState log;
   private final WriterSessions sessions;
   private final PhaseTracker startTracker;
-  private final List<ReportPhaseRequest> reports = new ArrayList<>();
-
-  /** A serialized {@link CommitCheckpoint} with only {@link #reports}. */
-  private ByteString encodedReports = ByteString.EMPTY;
-
-  private @Nullable PhaseTracker openCheckpoint;
+  private @Nullable PendingCheckpoint openCheckpoint;
   private @Nullable PhaseTracker lastCheckpoint;
   private long barrierEpoch;
   private long barrierCutNanos;
@@ -82,7 +67,10 @@ final class WriterGeneration {
 
   /** Returns the start phase or the checkpoint that is not committed yet, if there is one. */
   @Nullable PhaseTracker findOpenPhase() {
-    return hasStarted() ? openCheckpoint : startTracker;
+    if (!hasStarted()) {
+      return startTracker;
+    }
+    return openCheckpoint == null ? null : openCheckpoint.getTracker();
   }
 
   boolean hasPhaseLasted(Duration duration) {
@@ -90,7 +78,7 @@ final class WriterGeneration {
   }
 
   boolean areReportsComplete() {
-    return openCheckpoint != null && openCheckpoint.isComplete();
+    return openCheckpoint != null && openCheckpoint.getTracker().isComplete();
   }
 
   /** Returns when the last barrier was or will be cut. */
@@ -110,12 +98,13 @@ final class WriterGeneration {
     finalBarrierIssued |= sessions.haveSplitsEnded();
     barrierEpoch = log.getNextEpoch().value();
     openCheckpoint =
-        log.getWriters()
-            .createTracker(
-                startTracker.getPhase().toBuilder()
-                    .setKind(PhaseKind.CHECKPOINT)
-                    .setEpoch(barrierEpoch)
-                    .build());
+        new PendingCheckpoint(
+            log.getWriters()
+                .createTracker(
+                    startTracker.getPhase().toBuilder()
+                        .setKind(PhaseKind.CHECKPOINT)
+                        .setEpoch(barrierEpoch)
+                        .build()));
     phaseStartActiveNanos = term.getActiveNanos();
   }
 
@@ -127,15 +116,9 @@ final class WriterGeneration {
     if (lastCheckpoint != null && lastCheckpoint.getPhase().equals(report.getPhase())) {
       return lastCheckpoint.recordReport(report);
     }
-    ReportResult result = PhaseReports.recordReport(openCheckpoint, report);
-    if (result instanceof ReportResult.Accepted) {
-      reports.add(report);
-      // Serializing each report at its arrival overlaps with the wait for the others.
-      encodedReports =
-          encodedReports.concat(
-              CommitCheckpoint.newBuilder().addReports(report).build().toByteString());
-    }
-    return result;
+    return openCheckpoint == null
+        ? new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE)
+        : openCheckpoint.recordReport(report);
   }
 
   /**
@@ -152,42 +135,19 @@ final class WriterGeneration {
     return !report.hasStartPosition() || report.getStartPosition().equals(expected);
   }
 
-  List<BlobExtent> listExtents() {
-    return reports.stream()
-        .flatMap(report -> report.getSegment().getExtentsList().stream())
-        .toList();
-  }
-
-  /** Replicates the open checkpoint, whose reports are complete. */
-  CompletableFuture<CommandResult> submitCommit(CommandQueue commands, BarrierSchedule schedule) {
-    CommitCheckpoint header =
-        CommitCheckpoint.newBuilder()
-            .setPhase(requireNonNull(openCheckpoint).getPhase())
-            .setPreviousEpoch(log.getCommittedEpoch().value())
-            .setDueAtMs(schedule.getOldestDueAtMillis())
-            .setNextDueAtMs(schedule.getNextDueAtMillis())
-            .build();
-    // Concatenated protobuf messages parse as their merge.
-    return commands.submitCheckpoint(
-        header.toBuilder().addAllReports(reports).build(),
-        header.toByteString().concat(encodedReports));
+  PendingCheckpoint getOpenCheckpoint() {
+    return requireNonNull(openCheckpoint);
   }
 
   /** Ends the committed checkpoint, and moves its bytes from the credit to the backlog. */
   void closeCheckpoint(WriterPolls polls) {
     checkState(areReportsComplete(), "epoch %s is closed before all its reports", barrierEpoch);
-    for (ReportPhaseRequest report : reports) {
-      VnodeCounts counts = report.getSegment().getCounts();
-      long byteCount = 0;
-      for (int i = 0; i < counts.getStoredBytesCount(); i++) {
-        byteCount += counts.getStoredBytes(i);
-      }
+    for (ReportPhaseRequest report : getOpenCheckpoint().getReports()) {
       polls.recordStoredBytes(
-          requireNonNull(sessions.findWriter(report.getWorker())).session(), byteCount);
+          requireNonNull(sessions.findWriter(report.getWorker())).session(),
+          PendingCheckpoint.sumStoredBytes(report));
     }
-    reports.clear();
-    encodedReports = ByteString.EMPTY;
-    lastCheckpoint = openCheckpoint;
+    lastCheckpoint = getOpenCheckpoint().getTracker();
     openCheckpoint = null;
   }
 }

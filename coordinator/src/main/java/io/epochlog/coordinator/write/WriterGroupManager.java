@@ -1,0 +1,86 @@
+package io.epochlog.coordinator.write;
+
+import io.epochlog.coordinator.plan.Planner;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.term.WorkerRegistry;
+import java.util.concurrent.CompletableFuture;
+
+/** Decides which workers run the writers of one log, and replicates each new generation. */
+final class WriterGroupManager {
+  private final Term term;
+  private final LogState log;
+  private final WorkerRegistry workers;
+  private final VnodeLoadMeter loads;
+
+  WriterGroupManager(Term term, LogState log, WorkerRegistry workers) {
+    this.term = term;
+    this.log = log;
+    this.workers = workers;
+    loads = new VnodeLoadMeter(term, log);
+  }
+
+  /** Measures the load for the next plan. Called on each tick. */
+  void sampleLoads() {
+    loads.sampleLoads();
+  }
+
+  boolean hasAvailableWorker() {
+    return !workers.getAvailableWorkers().isEmpty();
+  }
+
+  /** Returns whether a generation can be planned now. */
+  boolean canPlanWriters() {
+    return !log.hasInputEnded()
+        && hasAvailableWorker()
+        && !workers.isWaitingForWorkers(log.getWriters().getPlan());
+  }
+
+  boolean needsRescale() {
+    Plan plan = log.getWriters().getPlan();
+    return plan.getParallelism() != log.getSpec().getParallelism()
+        || !coversSplitsAndColumns(plan)
+        || workers.needsRebalance(
+            log.getId().toString(),
+            plan,
+            createPlanner()
+                .countWriterWorkers(plan.getParallelism(), log.getSplits().getRangeCount()));
+  }
+
+  Plan planWriters() {
+    return createPlanner()
+        .planWriters(
+            log.getSpec().getParallelism(), log.getSplits().getRangeCount(), loads.getLoads())
+        .setColumnCount(log.getSpec().getSchema().getColumnsCount())
+        .setSplitCount(log.getSplits().getSplitCount())
+        .build();
+  }
+
+  /** Replicates the next generation, which closes the blobs of the current one. */
+  CompletableFuture<CommandResult> submitGeneration(Plan plan) {
+    return term.getSharedCommands()
+        .submitBatched(
+            Command.newBuilder()
+                .setStartGeneration(
+                    StartGeneration.newBuilder()
+                        .setLogId(log.getId().toString())
+                        .setGeneration(log.getWriters().getGeneration().value() + 1)
+                        .setPlan(plan)));
+  }
+
+  private boolean coversSplitsAndColumns(Plan plan) {
+    return plan.getColumnCount() == log.getSpec().getSchema().getColumnsCount()
+        && plan.getSplitCount() == log.getSplits().getSplitCount();
+  }
+
+  private Planner createPlanner() {
+    return new Planner(
+        workers.getAvailableWorkers(log.getId().toString()),
+        log.getSpec().getVnodeCount(),
+        log.getId().toString());
+  }
+}
