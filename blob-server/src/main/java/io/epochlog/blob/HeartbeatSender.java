@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.BlobHeartbeatResponse;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -30,6 +31,7 @@ final class HeartbeatSender {
   private String metadataId;
   private long heartbeatNumber;
   private long inventoryToken;
+  private OptionalLong firstNewBlobId = OptionalLong.empty();
   private boolean fullInventoryNeeded = true;
   private boolean storingMetadataId;
   private String lastProblem = "no heartbeat has been answered yet";
@@ -73,6 +75,7 @@ final class HeartbeatSender {
                 fullInventoryNeeded
                     ? inventory.listAllLengths()
                     : inventory.listLengths(changedIds));
+    firstNewBlobId.ifPresent(heartbeat::setFirstNewBlobId);
     maintainer.describeRepairs(heartbeat);
     coordinator
         .call(Request.newBuilder().setBlobHeartbeat(heartbeat).build(), CALL_TIMEOUT)
@@ -125,6 +128,9 @@ final class HeartbeatSender {
               + " ignored; restore the coordinators' data directories, or correct this node's"
               + " data_directory")
           .formatted(response.getMetadataId(), metadataId);
+    }
+    if (firstNewBlobId.isEmpty() && response.hasFirstNewBlobId()) {
+      firstNewBlobId = OptionalLong.of(response.getFirstNewBlobId());
     }
     inventoryToken = response.getInventoryToken();
     fullInventoryNeeded = response.getSendFullInventory();

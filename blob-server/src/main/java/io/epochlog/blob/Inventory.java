@@ -81,6 +81,7 @@ final class Inventory {
           ReplicaLength.newBuilder()
               .setBlobId(id.value())
               .setLength(replica == null ? DELETED_LENGTH : getReportedLength(replica))
+              .setDamaged(replica != null && getReportedLength(replica) < replica.getLength())
               .build());
     }
     return lengths;

@@ -87,20 +87,6 @@ class CheckpointTest {
   }
 
   @Test
-  void newLeaderRestartsTheWritersAndKeepsTheReaders() {
-    coordinator.commitBlob(100);
-    ReportPhaseRequest.Builder stale = coordinator.awaitBarrier("worker-0");
-    coordinator.restartLeadership();
-    coordinator.runFor(Duration.ofMillis(400));
-
-    assertThat(coordinator.sendReport(stale)).isNotEmpty();
-    assertThat(coordinator.getJob().getGeneration()).isEqualTo(2);
-    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
-    assertThat(coordinator.getAssignments("worker-0").getWriters(0).getNextSequencesList())
-        .contains(1L);
-  }
-
-  @Test
   void replacesASinkTaskThatKeepsAskingForTruncatedEpochs() {
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
     coordinator.sendReport(coordinator.awaitBarrier("worker-1"));

@@ -113,6 +113,8 @@ public final class Worker {
                 ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
             .build();
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
+    writers.setClosedWriterListener(
+        closed -> controlLoop.execute(() -> poller.setClosedWriters(closed)));
     ProbeRunner probes =
         new ProbeRunner(
             runtime,

@@ -12,6 +12,7 @@ import io.epochlog.rpc.proto.ProbeTask;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.VariableNames;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -74,6 +75,11 @@ public final class AssignmentPoller {
   /** Sets the median time by which recent tasks have started late. */
   public void setTaskDelayMillis(int delayMillis) {
     request.setTaskDelayMs(delayMillis);
+  }
+
+  /** Sets the generations, by log id, of the assigned writers that do not run. */
+  public void setClosedWriters(Map<String, Long> generationsByLogId) {
+    request.clearClosedWriterGenerations().putAllClosedWriterGenerations(generationsByLogId);
   }
 
   /** Polls until {@link #leaveCluster} is called or the loop is closed. */

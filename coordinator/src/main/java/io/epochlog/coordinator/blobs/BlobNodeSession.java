@@ -9,6 +9,7 @@ import io.epochlog.rpc.proto.ReplicaLength;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -40,7 +41,7 @@ final class BlobNodeSession {
   private final Map<Long, Boolean> growthByBlobId = new HashMap<>();
 
   /** No earlier run of the node has had a replica of a blob with this id or a higher one. */
-  private final long firstNewBlobId;
+  private long firstNewBlobId;
 
   private BlobHeartbeatRequest lastHeartbeat;
   private long lastHeartbeatActiveNanos;
@@ -86,6 +87,7 @@ final class BlobNodeSession {
       heartbeat.getReplicasList().forEach(this::recordChange);
     }
     if (heartbeat.getFullInventory()) {
+      restoreFirstNewBlobId(heartbeat);
       lengths.clear();
       deletedBlobIds.clear();
       surplusBlobIds.clear();
@@ -93,6 +95,9 @@ final class BlobNodeSession {
       hasHadInventory = true;
     }
     for (ReplicaLength replica : heartbeat.getReplicasList()) {
+      if (replica.getDamaged()) {
+        growthByBlobId.put(replica.getBlobId(), false);
+      }
       if (replica.getLength() < 0) {
         lengths.remove(replica.getBlobId());
         deletedBlobIds.remove(replica.getBlobId());
@@ -110,6 +115,29 @@ final class BlobNodeSession {
       growthByBlobId.keySet().removeIf(blobId -> isFinal(blobs.findBlob(blobId)));
     }
     return true;
+  }
+
+  /**
+   * Continues the trust of an earlier leader in the blobs of this run, so that the checkpoint of
+   * adopted writers waits for no further heartbeat. Only a full inventory shows every damaged
+   * replica.
+   */
+  private void restoreFirstNewBlobId(BlobHeartbeatRequest inventory) {
+    if (inventory.hasFirstNewBlobId()) {
+      firstNewBlobId = Math.min(firstNewBlobId, inventory.getFirstNewBlobId());
+    }
+  }
+
+  /**
+   * Returns {@link #firstNewBlobId} if the node lacks it. A deposed leader's value can be too low,
+   * so a majority must first confirm this one.
+   */
+  OptionalLong offerFirstNewBlobId() {
+    if (lastHeartbeat.hasFirstNewBlobId()) {
+      return OptionalLong.empty();
+    }
+    token.requestConfirmation();
+    return token.isConfirmed() ? OptionalLong.of(firstNewBlobId) : OptionalLong.empty();
   }
 
   private void recordChange(ReplicaLength replica) {

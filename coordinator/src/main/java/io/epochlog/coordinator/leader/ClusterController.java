@@ -168,6 +168,12 @@ final class ClusterController {
       advanceSoon();
     }
     health.recordHeartbeat(poll);
+    poll.getClosedWriterGenerationsMap()
+        .forEach(
+            (logId, generation) ->
+                findJob(logId)
+                    .ifPresent(
+                        job -> job.getWriters().recordClosedWriter(poll.getWorker(), generation)));
     return assignmentPolls.answerPoll(
         () -> poll.getLeaving() || lacksAssignments(poll),
         () -> {

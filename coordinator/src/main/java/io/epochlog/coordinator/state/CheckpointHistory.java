@@ -5,7 +5,9 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.TreeMap;
 
@@ -24,6 +26,11 @@ public final class CheckpointHistory {
   public SequencedCollection<CheckpointRecord> getRecordsAfter(Epoch epoch) {
     return Collections.unmodifiableSequencedCollection(
         records.tailMap(epoch.value(), false).sequencedValues());
+  }
+
+  /** Returns the last checkpoint, if there is one. */
+  public Optional<CheckpointRecord> findLastRecord() {
+    return Optional.ofNullable(records.lastEntry()).map(Map.Entry::getValue);
   }
 
   /** Returns whether the checkpoint that follows {@code epoch} may have been evicted. */

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.write;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Divides the bytes that a log may still store among its writers.
@@ -10,6 +11,9 @@ import java.util.List;
  * <p>Limits are cumulative, so a lost or repeated grant changes nothing. A lowered limit frees
  * credit for others only once the writer confirms it, so the credit that writers hold never exceeds
  * the bytes that were available when it was granted.
+ *
+ * <p>Adopted writers hold credit from an earlier leader, so no limit rises until all have reported
+ * theirs.
  */
 public final class CreditTable {
   /** One writer's credit. It keeps its values while the writer is not a holder. */
@@ -18,6 +22,16 @@ public final class CreditTable {
     private long heldLimitBytes;
     private long grantedLimitBytes;
     private boolean isHolder;
+
+    /** The saved bytes of an adopted writer's vnodes at the adoption, until its first poll. */
+    private OptionalLong adoptedBytes = OptionalLong.empty();
+
+    /**
+     * Marks the account of a writer whose vnodes have {@code savedBytes}, before it is a holder.
+     */
+    void markAdopted(long savedBytes) {
+      adoptedBytes = OptionalLong.of(savedBytes);
+    }
 
     /** Returns the writer's bytes that are committed or staged. */
     public long getStoredBytes() {
@@ -42,8 +56,11 @@ public final class CreditTable {
   /** The sum, over the holders, of the held limit less the stored bytes. */
   private long outstandingBytes;
 
+  /** The adopted holders that have not polled. */
+  private long unknownCount;
+
   boolean hasOutstandingBytes() {
-    return outstandingBytes > 0;
+    return outstandingBytes > 0 || unknownCount > 0;
   }
 
   /** Sets the writers that share the credit. What any other holds no longer counts. */
@@ -52,6 +69,19 @@ public final class CreditTable {
     holders = accounts;
     holders.forEach(account -> account.isHolder = true);
     outstandingBytes = holders.stream().mapToLong(Account::getOutstandingBytes).sum();
+    unknownCount = holders.stream().filter(account -> account.adoptedBytes.isPresent()).count();
+  }
+
+  /**
+   * Adds what an adopted writer has stored under earlier leaders, since its vnodes had {@code
+   * startBytes}.
+   */
+  void recordStartBytes(Account account, long startBytes) {
+    if (account.adoptedBytes.isPresent()) {
+      recordStoredBytes(account, Math.max(0, account.adoptedBytes.getAsLong() - startBytes));
+      account.adoptedBytes = OptionalLong.empty();
+      unknownCount--;
+    }
   }
 
   /** Records the limit that a writer obeys, from its newest poll. */
@@ -75,7 +105,8 @@ public final class CreditTable {
     long heldByOthersBytes = outstandingBytes - account.getOutstandingBytes();
     long creditBytes =
         Math.min(Math.ceilDiv(availableBytes, holders.size()), availableBytes - heldByOthersBytes);
-    return account.storedBytes + Math.max(0, creditBytes);
+    long limitBytes = account.storedBytes + Math.max(0, creditBytes);
+    return unknownCount > 0 ? Math.min(limitBytes, account.heldLimitBytes) : limitBytes;
   }
 
   /** Records bytes that no longer count as credit, because they are committed or staged. */

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * barriers and commits checkpoints. A failure drops the generation, which aborts its open epochs; a
  * rescale drops it just after a checkpoint. {@link WriterState} lists the transitions.
  *
- * <p>A controller never adopts a generation that it did not start, because it cannot know which
- * barriers that generation has seen.
+ * <p>A new leader adopts a generation that has a checkpoint. It opens the next checkpoint at once,
+ * and each writer either cuts or repeats its report. See journal/decisions/writer-adoption.md.
  */
 public final class WriterController {
   /**
@@ -63,7 +63,10 @@ public final class WriterController {
   private long rollbackCount;
   private boolean deadlineStarted;
 
-  /** Creates a controller that starts a generation on a later {@link #advanceState}. */
+  /**
+   * Creates a controller that adopts the generation, or starts one on a later {@link
+   * #advanceState}.
+   */
   public WriterController(
       Term term,
       LogState log,
@@ -84,6 +87,12 @@ public final class WriterController {
             term, log, blobs, term.getOptions().pollTimeouts()::getWriterTimeout, new PollDriver());
     reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     failureDetector = new WriterFailureDetector(term, log, workers, blobs.getNodes());
+    if (group.canAdoptWriters()) {
+      WriterGeneration adopted = WriterGeneration.adoptGeneration(term, log);
+      changeState(new WriterState.Running(adopted));
+      polls.setCreditHolders(adopted.getSessions().listSessions());
+      issueBarrierWhenDue(adopted);
+    }
   }
 
   /**
@@ -100,7 +109,9 @@ public final class WriterController {
       startDeadline();
     }
     if (state instanceof WriterState.Active active && !(state instanceof WriterState.Committing)) {
-      failureDetector.detectFailure(active.generation()).ifPresent(this::abortGeneration);
+      failureDetector
+          .detectFailure(active.generation(), group.isWaitingForWorkers(active.generation()))
+          .ifPresent(this::abortGeneration);
     }
     if (state instanceof WriterState.Starting(WriterGeneration current) && current.hasStarted()) {
       changeState(new WriterState.Running(current));
@@ -109,7 +120,8 @@ public final class WriterController {
       case WriterState.Idle _ when !group.hasAvailableWorker() && blobs.hasDegradedOpenBlob(log) ->
           closeOpenBlobs();
       case WriterState.Idle _ -> startGeneration(PhaseKind.RECOVERY);
-      case WriterState.Starting _ when group.needsRescale() -> startGeneration(PhaseKind.RESCALE);
+      case WriterState.Starting(WriterGeneration current) when group.needsRescale(current) ->
+          startGeneration(PhaseKind.RESCALE);
       case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
       case WriterState.Cutting(WriterGeneration current) when current.areReportsComplete() ->
           commitCheckpoint(current);
@@ -144,7 +156,22 @@ public final class WriterController {
     polls.recordPoll(session, poll);
     current.getSessions().countSplits(previous, session.getLastPoll());
     failureDetector.recordPoll(session.getLastPoll());
-    return polls.answerPoll(session, poll, current.getBarrierEpoch() > poll.getBarrierEpoch());
+    boolean isFirstPoll = previous.getPollNumber() < 0;
+    return polls.answerPoll(
+        session, poll, isFirstPoll || current.getBarrierEpoch() > poll.getBarrierEpoch());
+  }
+
+  /**
+   * Recovers at once, and blames nobody, if the closed writer belongs to the current generation.
+   */
+  public void recordClosedWriter(WorkerIdentity worker, long generation) {
+    if (state instanceof WriterState.Active active
+        && !(state instanceof WriterState.Committing)
+        && active.generation().getNumber() == generation
+        && active.generation().getSessions().findWriter(worker) != null) {
+      abortGeneration("the writer on " + worker.getNodeId() + " has closed");
+      advanceState();
+    }
   }
 
   /** Counts a report of this log's writers. */
@@ -162,8 +189,11 @@ public final class WriterController {
         advanceState();
         return new ReportResult.Rejected(RejectionReason.WRONG_POSITION);
       }
-      startDeadline();
-      failureDetector.recordReport(report);
+      if (state instanceof WriterState.Cutting && !deadlineStarted) {
+        startDeadline();
+      } else {
+        failureDetector.recordReport(report);
+      }
       checkpoints.recordReport(report);
       if (current.findOpenPhase() == null || current.areReportsComplete()) {
         advanceState();
@@ -234,11 +264,18 @@ public final class WriterController {
     }
   }
 
-  /** A checkpoint's deadline counts from its segment, and not from its announcement. */
+  /**
+   * A checkpoint's deadline counts from its cut, and not from its announcement. After an adoption,
+   * it counts from the time at which the workers have found this leader.
+   */
   private void startDeadline() {
-    if (!deadlineStarted && state instanceof WriterState.Cutting(WriterGeneration current)) {
+    if (!deadlineStarted
+        && state instanceof WriterState.Cutting(WriterGeneration current)
+        && (current.areReportsComplete() || !group.isWaitingForWorkers(current))) {
       deadlineStarted = true;
-      failureDetector.recordBarrier(current.getBarrierCutNanos());
+      failureDetector.recordBarrier(
+          current.isResuming() ? term.getLoop().getNanoTime() : current.getBarrierCutNanos());
+      current.getOpenCheckpoint().getReports().forEach(failureDetector::recordReport);
     }
   }
 
@@ -306,7 +343,7 @@ public final class WriterController {
             abortGeneration("a change of the job replaced the generation");
             return;
           }
-          WriterGeneration started = new WriterGeneration(term, log, kind);
+          WriterGeneration started = WriterGeneration.startGeneration(term, log, kind);
           changeState(new WriterState.Starting(started));
           polls.setCreditHolders(started.getSessions().listSessions());
           term.invalidateAssignments();
@@ -329,11 +366,15 @@ public final class WriterController {
     awaitCommand(group.submitGeneration(log.getWriters().getPlan()), this::dropGeneration);
   }
 
-  /** A rescale and the end of the input do not wait for the rest of the interval. */
+  /** An adoption, a rescale and the end of the input do not wait for the rest of the interval. */
   private void issueBarrierWhenDue(WriterGeneration current) {
     if (checkpoints.tryOpenCheckpoint(
         current,
-        () -> current.needsFinalBarrier() || group.needsRescale() || needsEarlyBarrier(current))) {
+        () ->
+            current.isResuming()
+                || current.needsFinalBarrier()
+                || group.needsRescale(current)
+                || needsEarlyBarrier(current))) {
       deadlineStarted = false;
       changeState(new WriterState.Cutting(current));
       polls.releaseGradually((current.getBarrierCutNanos() - term.getLoop().getNanoTime()) / 2);
@@ -375,7 +416,7 @@ public final class WriterController {
               + log.getCommittedEpoch());
       dropGeneration();
       term.invalidateAssignments();
-    } else if (group.needsRescale()) {
+    } else if (group.needsRescale(current)) {
       startGeneration(PhaseKind.RESCALE);
     }
   }
@@ -420,6 +461,7 @@ public final class WriterController {
       long cutDelayNanos = current.getBarrierCutNanos() - term.getLoop().getNanoTime();
       response
           .setBarrierEpoch(current.getBarrierEpoch())
+          .setNeedsReport(current.needsReport(getWriter(session.getId())))
           .setBarrierDelayUs(Math.max(0, Math.ceilDiv(cutDelayNanos, 1_000)))
           .setNextBarrierInMs(
               Math.max(0, TimeUnit.NANOSECONDS.toMillis(checkpoints.getNanosUntilDue())))

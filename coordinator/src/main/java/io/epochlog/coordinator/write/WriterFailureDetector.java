@@ -69,14 +69,18 @@ final class WriterFailureDetector {
     }
   }
 
-  /** Returns why {@code current} must be replaced, and excludes the workers that are late. */
-  Optional<String> detectFailure(WriterGeneration current) {
+  /**
+   * Returns why {@code current} must be replaced, and excludes the workers that are late.
+   *
+   * @param isWaitingForWorkers whether live workers may not have found this leader yet
+   */
+  Optional<String> detectFailure(WriterGeneration current, boolean isWaitingForWorkers) {
     if (current.getNumber() != log.getWriters().getGeneration().value()) {
       return Optional.of("a change of the job or a delayed command replaced the generation");
     }
     followGeneration();
     reportSourceErrors();
-    if (current.areReportsComplete()) {
+    if (current.areReportsComplete() || isWaitingForWorkers) {
       return Optional.empty();
     }
     return workers

@@ -8,6 +8,7 @@ import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.ActorId;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The phases of one writer generation. It starts with a recovery or rescale phase, and then opens
- * one checkpoint at a time: barrier issued, all reports in, checkpoint committed.
+ * one checkpoint at a time: barrier issued, all reports in, checkpoint committed. An adopted
+ * generation has passed its start phase under an earlier leader.
  */
 final class WriterGeneration {
   private final Term term;
   private final LogState log;
   private final WriterSessions sessions;
   private final PhaseTracker startTracker;
+  private final boolean adopted;
   private @Nullable PendingCheckpoint openCheckpoint;
   private @Nullable PhaseTracker lastCheckpoint;
   private long barrierEpoch;
@@ -32,7 +35,17 @@ final class WriterGeneration {
   private long phaseStartActiveNanos;
 
   /** Opens the start phase of the log's current generation. */
-  WriterGeneration(Term term, LogState log, PhaseKind kind) {
+  static WriterGeneration startGeneration(Term term, LogState log, PhaseKind kind) {
+    return new WriterGeneration(term, log, kind, false);
+  }
+
+  /** Continues the log's current generation after its last checkpoint. */
+  static WriterGeneration adoptGeneration(Term term, LogState log) {
+    return new WriterGeneration(term, log, PhaseKind.RECOVERY, true);
+  }
+
+  private WriterGeneration(Term term, LogState log, PhaseKind kind, boolean adopted) {
+    this.adopted = adopted;
     this.term = term;
     this.log = log;
     PhaseId startPhase =
@@ -42,7 +55,7 @@ final class WriterGeneration {
             .setGeneration(log.getWriters().getGeneration().value())
             .setEpoch(log.getNextEpoch().value())
             .build();
-    sessions = new WriterSessions(term, log, startPhase);
+    sessions = new WriterSessions(term, log, startPhase, adopted);
     barrierCutNanos = term.getLoop().getNanoTime();
     startTracker = log.getWriters().createTracker(startPhase);
     phaseStartActiveNanos = term.getActiveNanos();
@@ -61,8 +74,25 @@ final class WriterGeneration {
     return barrierEpoch;
   }
 
+  boolean isAdopted() {
+    return adopted;
+  }
+
+  /** Returns whether the next checkpoint may have been opened by an earlier leader. */
+  boolean isResuming() {
+    return adopted && lastCheckpoint == null;
+  }
+
+  /** Returns whether the open checkpoint lacks the report of {@code writer}. */
+  boolean needsReport(WriterSessions.Writer writer) {
+    return openCheckpoint != null
+        && !openCheckpoint
+            .getTracker()
+            .hasReported(new ActorId(writer.assignment().getActors(0).getActorId()));
+  }
+
   boolean hasStarted() {
-    return startTracker.isComplete();
+    return adopted || startTracker.isComplete();
   }
 
   /** Returns the start phase or the checkpoint that is not committed yet, if there is one. */

@@ -8,6 +8,7 @@ import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.feature.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
 
 /** Decides which workers run the writers of one log, and replicates each new generation. */
@@ -33,6 +34,28 @@ final class WriterGroupManager {
     return !workers.getAvailableWorkers().isEmpty();
   }
 
+  /**
+   * Returns whether a new leader may continue the current generation. Its last checkpoint proves
+   * that all its writers have started.
+   */
+  boolean canAdoptWriters() {
+    Plan plan = log.getWriters().getPlan();
+    long generation = log.getWriters().getGeneration().value();
+    return term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
+        && log.getSpec().hasSource()
+        && plan.getGroupsCount() > 0
+        && coversSplitsAndColumns(plan)
+        && log.getHistory()
+            .findLastRecord()
+            .filter(last -> last.getGeneration() == generation)
+            .isPresent();
+  }
+
+  /** Returns whether a worker of {@code current} may be alive without having found this leader. */
+  boolean isWaitingForWorkers(WriterGeneration current) {
+    return current.isAdopted() && workers.isWaitingForWorkers(log.getWriters().getPlan());
+  }
+
   /** Returns whether a generation can be planned now. */
   boolean canPlanWriters() {
     return !log.hasInputEnded()
@@ -40,7 +63,10 @@ final class WriterGroupManager {
         && !workers.isWaitingForWorkers(log.getWriters().getPlan());
   }
 
-  boolean needsRescale() {
+  boolean needsRescale(WriterGeneration current) {
+    if (isWaitingForWorkers(current)) {
+      return false;
+    }
     Plan plan = log.getWriters().getPlan();
     return plan.getParallelism() != log.getSpec().getParallelism()
         || !coversSplitsAndColumns(plan)

@@ -96,6 +96,7 @@ public final class WriterPolls {
   /** Records {@code poll}, unless a newer one has overtaken it. */
   public void recordPoll(WriterSession session, PollWriterRequest poll) {
     if (session.recordPoll(poll, term.getActiveNanos())) {
+      credit.recordStartBytes(session.getCredit(), poll.getStartStoredBytes());
       credit.confirmLimit(session.getCredit(), poll.getHeldCreditBytes());
     }
   }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The writers of one generation: their assignments, their sessions and their unfinished splits. */
@@ -36,8 +37,10 @@ final class WriterSessions {
   private final Map<String, Writer> writersByNodeId = new LinkedHashMap<>();
   private int unfinishedSplitCount;
 
-  /** Fixes the assignments at the log's last checkpoint, where the generation starts. */
-  WriterSessions(Term term, LogState log, PhaseId startPhase) {
+  /**
+   * Fixes the assignments at the log's last checkpoint, where the generation starts or is adopted.
+   */
+  WriterSessions(Term term, LogState log, PhaseId startPhase, boolean adopted) {
     this.term = term;
     Plan plan = log.getWriters().getPlan();
     NavigableMap<Integer, WriterAssignment.Builder> assignmentsByStart = new TreeMap<>();
@@ -52,6 +55,10 @@ final class WriterSessions {
               .addAllSinks(log.getSinks().stream().map(SinkState::getSpec).toList())
               .setVnodes(VnodeRanges.toMessage(vnodes))
               .addAllActors(group.getActorsList())
+              .setStartStoredBytes(
+                  IntStream.range(vnodes.start(), vnodes.end())
+                      .mapToLong(log.getSaved()::getStoredBytes)
+                      .sum())
               .addAllNextSequences(log.getSaved().getSequences(vnodes)));
     }
     for (SplitState split : log.getSplits().getSplits()) {
@@ -72,8 +79,18 @@ final class WriterSessions {
       WriterSession session =
           new WriterSession(id, assignment.getSplitsCount(), term.getActiveNanos());
       WriterAssignment built = assignment.build();
-      writersByNodeId.put(
-          worker.getNodeId(), new Writer(built, session, new WriterPositionTracker(built)));
+      WriterPositionTracker position = new WriterPositionTracker(built);
+      if (adopted) {
+        session.getCredit().markAdopted(built.getStartStoredBytes());
+        built =
+            assignment
+                .setAdopted(true)
+                .clearSplits()
+                .clearNextSequences()
+                .clearStartStoredBytes()
+                .build();
+      }
+      writersByNodeId.put(worker.getNodeId(), new Writer(built, session, position));
     }
   }
 

@@ -5,6 +5,7 @@ package io.epochlog.coordinator.write;
  *
  * <pre>
  * Idle -> Planned -> Starting -> Running -> Cutting -> Committing -> Running
+ * Idle -> Running, if a new leader adopts the generation
  * </pre>
  *
  * A failure, a rescale or the end of the input leads to {@link Idle}. Any state leads to {@link
@@ -47,7 +48,8 @@ sealed interface WriterState {
       case Planned _ -> this instanceof Idle;
       case Starting _ -> this instanceof Planned;
       case Running(WriterGeneration generation) ->
-          (equals(new Starting(generation)) || equals(new Committing(generation)))
+          (equals(generation.isAdopted() ? new Idle() : new Starting(generation))
+                  || equals(new Committing(generation)))
               && generation.findOpenPhase() == null;
       case Cutting(WriterGeneration generation) ->
           equals(new Running(generation)) && generation.findOpenPhase() != null;

@@ -75,6 +75,13 @@ final class BarrierWriter implements AutoCloseable {
   private final SegmentSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
   private @Nullable InputStatus sentStatus;
+
+  /**
+   * The report of the last barrier, once it is answered. An answer is not a commit, and the next
+   * leader may need it.
+   */
+  private ReportPhaseRequest.@Nullable Builder answeredReport;
+
   private long announcedEpoch;
   private long barrierEpoch;
   private boolean saturated;
@@ -185,11 +192,12 @@ final class BarrierWriter implements AutoCloseable {
   private void sendReport(ReportPhaseRequest.Builder report) {
     session.callCoordinator(
         Request.newBuilder()
-            .setReportPhase(report.addAllActors(assignment.getActorsList()))
+            .setReportPhase(report.clearActors().addAllActors(assignment.getActorsList()))
             .build(),
         response -> {
           if (report.getPhase().getEpoch() == barrierEpoch && report.hasSegment()) {
             schedule.finishSegment();
+            answeredReport = report;
           }
           String reason = response.getReportPhase().getRejectionReason();
           if (!reason.isEmpty()) {
@@ -217,6 +225,7 @@ final class BarrierWriter implements AutoCloseable {
       String separator = poll.getError().isEmpty() || input.error().isEmpty() ? "" : "; ";
       poll.setBarrierEpoch(announcedEpoch)
           .setError(input.error() + separator + poll.getError())
+          .setStartStoredBytes(assignment.getStartStoredBytes())
           .setInputRejected(input.inputRejected())
           .setUnfinishedSplitCount(input.unfinishedSplitCount());
     }
@@ -230,6 +239,12 @@ final class BarrierWriter implements AutoCloseable {
         } else {
           scheduleBarrier(response);
         }
+      }
+      if (response.getNeedsReport()
+          && answeredReport != null
+          && answeredReport.getPhase().getEpoch() == response.getBarrierEpoch()) {
+        sendReport(answeredReport);
+        answeredReport = null;
       }
       listener.setRowRate(response.getRowsPerSecond());
       if (barrierEpoch == announcedEpoch) {

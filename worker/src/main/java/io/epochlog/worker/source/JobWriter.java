@@ -34,6 +34,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private final JobResources resources;
   private final WriterAssignment assignment;
   private final SourceOptions options;
+  private final Runnable onFenced;
   private final GuardedLoop loop;
   private final SourceCaller caller;
   private final ReaderEvictor evictor;
@@ -52,7 +53,9 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
       JobResources resources,
       WriterAssignment assignment,
       SourceOptions options,
-      SegmentSchedule segments) {
+      SegmentSchedule segments,
+      Runnable onFenced) {
+    this.onFenced = onFenced;
     this.context = context;
     this.resources = resources;
     this.assignment = assignment;
@@ -80,6 +83,10 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
 
   WriterAssignment getAssignment() {
     return assignment;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** Returns the source if it has been created and {@code next} would create an equal one. */
@@ -172,6 +179,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   @Override
   public void handleFenced() {
     close();
+    onFenced.run();
   }
 
   @Override

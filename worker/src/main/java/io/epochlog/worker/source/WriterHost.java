@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,9 @@ public final class WriterHost {
   /** A fenced writer stays here while it is assigned. */
   private Map<String, JobWriter> writersByLogId = new TreeMap<>();
 
+  private List<WriterAssignment> assignments = List.of();
+  private Consumer<Map<String, Long>> closedWriterListener = _ -> {};
+
   public WriterHost(
       NodeRuntime runtime,
       WriterContext context,
@@ -62,7 +66,13 @@ public final class WriterHost {
     this.pollMemory = new MemoryPool(options.buffers().workingBytes(), loop::getNanoTime);
   }
 
-  public void applyAssignments(List<WriterAssignment> assignments) {
+  /** Sets what gets the generations, by log id, of the assigned writers that do not run. */
+  public void setClosedWriterListener(Consumer<Map<String, Long>> listener) {
+    closedWriterListener = listener;
+  }
+
+  public void applyAssignments(List<WriterAssignment> newAssignments) {
+    assignments = newAssignments;
     Map<String, JobWriter> previousWriters = writersByLogId;
     writersByLogId = new TreeMap<>();
     for (WriterAssignment assignment : assignments) {
@@ -70,7 +80,9 @@ public final class WriterHost {
       JobWriter previous = previousWriters.remove(logId);
       boolean current =
           previous != null && getGeneration(previous.getAssignment()) >= getGeneration(assignment);
-      if (!current && !closedPhases.contains(assignment.getStartPhase())) {
+      if (!current
+          && !assignment.getAdopted()
+          && !closedPhases.contains(assignment.getStartPhase())) {
         writersByLogId.put(logId, replaceWriter(previous, assignment));
       } else if (previous != null) {
         writersByLogId.put(logId, previous);
@@ -80,6 +92,21 @@ public final class WriterHost {
       closeWriter(removed);
       removed.getResources().closeAccounts();
     }
+    reportClosedWriters();
+  }
+
+  private void reportClosedWriters() {
+    Map<String, Long> generationsByLogId = new TreeMap<>();
+    for (WriterAssignment assignment : assignments) {
+      String logId = assignment.getStartPhase().getLogId();
+      JobWriter writer = writersByLogId.get(logId);
+      if (writer == null
+          || writer.isClosed()
+          || getGeneration(writer.getAssignment()) < getGeneration(assignment)) {
+        generationsByLogId.put(logId, getGeneration(assignment));
+      }
+    }
+    closedWriterListener.accept(generationsByLogId);
   }
 
   private JobWriter replaceWriter(@Nullable JobWriter previous, WriterAssignment assignment) {
@@ -94,7 +121,8 @@ public final class WriterHost {
             ? previous.getResources()
             : new JobResources(
                 logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount());
-    JobWriter writer = new JobWriter(context, resources, assignment, options, segments);
+    JobWriter writer =
+        new JobWriter(context, resources, assignment, options, segments, this::reportClosedWriters);
     if (reusable != null && threads.findRefusal(logId).isEmpty()) {
       writer.startPolling(reusable);
     } else {
