@@ -154,7 +154,12 @@ class BlobMaintenanceTest {
     assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isEqualTo(1);
     assertThat(coordinator.getBlobReply(damagedId).getRepairsList()).isEmpty();
 
+    // The new leader adopts the writer, so only its failure closes the blob.
     coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(2));
+    assertThat(coordinator.getBlobReply(damagedId).getRepairsList()).isEmpty();
+
+    coordinator.stopNode("worker-0");
     coordinator.runFor(Duration.ofSeconds(2));
     assertThat(coordinator.getBlobReply(damagedId).getRepairsList())
         .map(RepairTask::getLength)

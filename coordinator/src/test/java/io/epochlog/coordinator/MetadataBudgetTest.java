@@ -1,6 +1,5 @@
 package io.epochlog.coordinator;
 
-import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,14 +8,18 @@ import io.epochlog.rpc.AssignmentAssembler;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -96,13 +99,12 @@ class MetadataBudgetTest {
     coordinator.runFor(Duration.ofMillis(200));
     AssignmentAssembler assembler = new AssignmentAssembler();
     assertThat(countSentSplits(coordinator, assembler)).isGreaterThan(10_000);
+    commitFirstEpoch(coordinator);
 
     coordinator.restartLeadership();
     coordinator.runFor(Duration.ofMillis(200));
 
-    int resentCount = countSentSplits(coordinator, assembler);
-    assertFailsWith(
-        "resent splits", () -> assertThat(resentCount).as("resent splits").isLessThan(10_000));
+    assertThat(countSentSplits(coordinator, assembler)).isZero();
   }
 
   @Test
@@ -192,6 +194,26 @@ class MetadataBudgetTest {
   }
 
   /** Polls until {@code assembler} has all its assignments. */
+  private static void commitFirstEpoch(ScriptedCoordinator coordinator) {
+    List<ReportPhaseRequest.Builder> reports = new ArrayList<>();
+    for (String nodeId : List.of("worker-0", "worker-1")) {
+      for (WriterAssignment writer : coordinator.getAssignments(nodeId).getWritersList()) {
+        reports.add(
+            ReportPhaseRequest.newBuilder()
+                .setPhase(writer.getStartPhase())
+                .setWorker(ScriptedCoordinator.getWorker(nodeId))
+                .addAllActors(writer.getActorsList()));
+      }
+    }
+    reports.forEach(coordinator::sendReport);
+    coordinator.runFor(Duration.ofSeconds(1));
+    for (ReportPhaseRequest.Builder report : reports) {
+      report.getPhaseBuilder().setKind(PhaseKind.CHECKPOINT);
+      report.getSegmentBuilder().setSegmentNumber(report.getPhase().getEpoch());
+      assertThat(coordinator.sendReport(report)).isEmpty();
+    }
+  }
+
   private static int countSentSplits(
       ScriptedCoordinator coordinator, AssignmentAssembler assembler) {
     int splitCount = 0;

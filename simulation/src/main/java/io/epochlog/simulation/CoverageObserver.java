@@ -22,6 +22,7 @@ import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.StageTask;
+import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.Observer;
 import io.epochlog.simulation.model.SavedRows;
@@ -95,6 +96,13 @@ final class CoverageObserver implements Observer {
         Coverage.READ_BUDGET_DENIED);
     recordIf(
         !response.getReportPhase().getRejectionReason().isEmpty(), Coverage.STALE_REPORT_REJECTED);
+    recordIf(
+        response.getPollAssignments().getWritersList().stream()
+            .anyMatch(WriterAssignment::getAdopted),
+        Coverage.WRITER_ADOPTED);
+    recordIf(
+        request.getPollAssignments().getClosedWriterGenerationsCount() > 0,
+        Coverage.CLOSED_WRITER_REPORTED);
     CommitTask task = response.getPollCommitTask();
     observeStageTask(task.getStage());
     recordIf(

@@ -4,6 +4,8 @@ import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.PlanState;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.NodeId;
 import io.epochlog.fake.FakeNetwork;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -38,7 +40,8 @@ final class SparseJobFaults {
     WRITER_CUT_FROM_ONE_OF_THREE_BLOB_NODES,
     BLOB_OUTAGE,
     QUIET_VNODES_UNDER_LONG_RETENTION,
-    SINK_REMOVED_UNDER_LATE_ASSIGNMENTS
+    SINK_REMOVED_UNDER_LATE_ASSIGNMENTS,
+    LEADER_CHANGES
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(SparseJobFaults.class);
@@ -46,6 +49,9 @@ final class SparseJobFaults {
   private static final int VNODE_COUNT = 256;
   private static final Duration OFFER_INTERVAL = Duration.ofMillis(500);
   private static final Duration LONG_RETENTION = Duration.ofMinutes(3);
+
+  /** Less than a writer stores before the last change of leader. */
+  private static final long SMALL_CAP_BYTES = 4000;
 
   private final World world;
   private final Draws draws;
@@ -64,7 +70,7 @@ final class SparseJobFaults {
     draws = world.getDraws();
     faults = new LastingFaults(world);
     kind = getKind(seed);
-    splitCount = kind == Kind.WRITERS_CUT_FROM_BLOB_NODES ? 2 : 1;
+    splitCount = kind == Kind.WRITERS_CUT_FROM_BLOB_NODES || kind == Kind.LEADER_CHANGES ? 2 : 1;
     job = new SimulatedJob(world, "sparse", () -> VNODE_COUNT, () -> splitCount);
   }
 
@@ -105,7 +111,8 @@ final class SparseJobFaults {
         .getJobBuilder()
         .setParallelism(splitCount)
         .setCheckpointIntervalMs(kind == Kind.REPLACED_DISKS ? 30_000 : 1000)
-        .setBacklogCapBytes(SimulatedJob.UNREACHABLE_CAP_BYTES)
+        .setBacklogCapBytes(
+            kind == Kind.LEADER_CHANGES ? SMALL_CAP_BYTES : SimulatedJob.UNREACHABLE_CAP_BYTES)
         .getSourceBuilder()
         .clearRowsPerSecond();
     if (kind == Kind.QUIET_VNODES_UNDER_LONG_RETENTION) {
@@ -129,6 +136,7 @@ final class SparseJobFaults {
       case BLOB_OUTAGE -> freezeBlobNodes();
       case QUIET_VNODES_UNDER_LONG_RETENTION -> checkLongRetention();
       case SINK_REMOVED_UNDER_LATE_ASSIGNMENTS -> replaceSinks();
+      case LEADER_CHANGES -> changeLeaders();
     }
     faults.endFaults();
     recovery.checkRecovery(false);
@@ -148,6 +156,36 @@ final class SparseJobFaults {
         "StaleAnswersChangeNothing",
         laterGeneration == generation,
         "generation " + generation + " was replaced");
+  }
+
+  /** Each leader loses power or freezes, at any time in the checkpoint interval. */
+  private void changeLeaders() {
+    Generation generation = job.getLog().getWriters().getGeneration();
+    for (int count = 0; count < 8; count++) {
+      world.getCluster().runFor(draws.drawMillis(0, 1000));
+      NodeId leaderId = cluster.consensus.findLeader().orElseThrow();
+      CoordinatorHost leader =
+          cluster.coordinators.stream()
+              .filter(host -> host.config.nodeId().equals(leaderId))
+              .findFirst()
+              .orElseThrow();
+      if (count % 2 == 0) {
+        leader.losePower();
+        faults.addEnd(leader::startIfStopped);
+      } else {
+        faults.freezeHost(leader);
+      }
+      long offeredRowCount = job.getSource().getOfferedRowCount();
+      runLoad(Duration.ofSeconds(4));
+      require(
+          "WritersOutliveTheirLeader",
+          job.getLog().getWriters().getGeneration().equals(generation)
+              && job.getSavedRows().getRowCount() > offeredRowCount,
+          "generation " + generation + " was replaced or has saved no further row");
+      requireUnhealthyWorkers(List.of());
+      faults.endFaults();
+      runLoad(Duration.ofSeconds(3));
+    }
   }
 
   /** One disk at a time, each while no saved row lacks a replica. */

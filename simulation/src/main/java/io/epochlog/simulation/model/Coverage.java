@@ -3,6 +3,8 @@ package io.epochlog.simulation.model;
 /** Rare branches. A set of seeds that never reaches one proves nothing about it. */
 public enum Coverage {
   LEADER_CHANGED,
+  WRITER_ADOPTED,
+  CLOSED_WRITER_REPORTED,
   DEPOSED_LEADER_APPENDED,
   ENTRY_COMMITTED_BY_NEXT_LEADER,
   ENTRY_DISCARDED_BY_NEXT_LEADER,
