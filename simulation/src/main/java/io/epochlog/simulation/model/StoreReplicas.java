@@ -181,7 +181,10 @@ public final class StoreReplicas {
         .schedule(
             lossDelay,
             () -> {
-              if (isConsistent() && backups.contains(earlier) && isWithinRetention(earlier)) {
+              if (findState() != null
+                  && isConsistent()
+                  && backups.contains(earlier)
+                  && isWithinRetention(earlier)) {
                 restoreBackup(earlier);
               }
             });
