@@ -13,3 +13,5 @@ Eight seeds failed at `8f9e56d6`. Three were bugs of the product: [retention](..
 The fourth was listed as a needless stop. It is needed: that standby may be in the middle of the restore, with the rows and without the progress, and to go on would double them.
 
 Later commits changed the random numbers of these seeds, so the new checkers were also applied to `dfe4cb1d`. There all five pass, and the three seeds of the product's bugs still fail. So pass the four failures among ordinary seeds 700000 to 719999: 705123, 713881 and 717912 are of the fourth kind, and 714709 is of the second.
+
+The new scenario `restores` showed a sixth error in 3 of 1,000 seeds (2000020, 2000174 and 2000996 at `51b926c2`). A coordinated sink stopped rightly, its rows came back, and a task moved before the next read, 2 s later. The checker took the stop in the status for a verdict of the new generation. It now uses the generation of the read that recorded the contradiction.

@@ -18,6 +18,7 @@ import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +32,10 @@ public final class SinksStopOnlyForALoss extends Invariant {
 
   private final Map<String, SufficientRewind> rewindsBySinkId = new HashMap<>();
   private final Map<String, Long> rewindNumbersBySinkId = new HashMap<>();
+
+  /** For each coordinated sink with a contradiction, the generation of the read that found it. */
+  private final Map<String, Long> stopGenerationsBySinkId = new HashMap<>();
+
   private boolean failoverNeedsRewind;
 
   /** Creates the invariant. */
@@ -47,6 +52,9 @@ public final class SinksStopOnlyForALoss extends Invariant {
   public void observeAppliedCommand(Command command) {
     if (failoverNeedsRewind) {
       rewindsBySinkId.remove(command.getRecordClaim().getSinkId());
+    }
+    if (command.getRecordClaim().getClaim().hasTableRowCount()) {
+      recordTableRead(command.getRecordClaim());
     }
     if (!command.hasRewindSink()) {
       return;
@@ -116,6 +124,15 @@ public final class SinksStopOnlyForALoss extends Invariant {
             < state.getReleasedPoints(range).getNextSequences(0);
   }
 
+  private void recordTableRead(RecordClaim claim) {
+    SinkState state = Objects.requireNonNull(world.findSink(claim.getLogId(), claim.getSinkId()));
+    if (state.getClaims().hasContradiction(VnodeRanges.fromMessage(claim.getVnodes()))) {
+      stopGenerationsBySinkId.put(claim.getSinkId(), claim.getGeneration());
+    } else {
+      stopGenerationsBySinkId.remove(claim.getSinkId());
+    }
+  }
+
   private void recordRewind(LogState log, SinkState state, RewindSinkRequest rewind) {
     String sinkId = state.getId().toString();
     if (rewind.getRewindNumber() <= rewindNumbersBySinkId.getOrDefault(sinkId, 0L)) {
@@ -147,9 +164,12 @@ public final class SinksStopOnlyForALoss extends Invariant {
       return;
     }
     StoreReplicas replicas = world.getJob(logId).getSink(sinkId).getReplicas();
-    // A late commit can undo a restore after the stop that the restore has caused.
+    // A late commit can undo a restore after the stop that the restore has caused. A
+    // coordinated sink shows its stop until its next read, also if its sink tasks move meanwhile.
+    long stopGeneration =
+        Math.min(generation, stopGenerationsBySinkId.getOrDefault(sinkId, generation));
     require(
-        replicas.contradictsLog(state) || generation <= replicas.getContradictedGeneration(),
+        replicas.contradictsLog(state) || stopGeneration <= replicas.getContradictedGeneration(),
         "the store matches the log: %s",
         reason);
     SufficientRewind rewind = rewindsBySinkId.get(sinkId);
