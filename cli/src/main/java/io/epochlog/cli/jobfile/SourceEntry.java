@@ -18,7 +18,7 @@ import java.util.Set;
 
 /** The {@code source} of a job file, unless its type is {@code external}. */
 record SourceEntry(ConnectorSection section, SourceFactory factory) {
-  static final String EXTERNAL_TYPE = "external";
+  static final String EXTERNAL_TYPE = ConnectorRegistry.EXTERNAL_SOURCE_TYPE;
 
   static SourceEntry parseSource(ConnectorRegistry connectors, YamlValue root) {
     // The source's rate and partitioning stay among its options, because a source may use them.
