@@ -17,3 +17,5 @@ One load had left 190 extra rows in each copy. Removing Kafka Connect's offset a
 **Cost.** A column that is dropped between a snapshot and the next change needs `debezium.absent_columns`. A prefix in the offset during a snapshot. A partition's first event waits for the sample.
 
 **Test.** `ConnectRecordTest.rejectsAStreamedEventThatLacksAFieldOfTheSnapshot`, `MissingRecordsTest.snapshotColumnsSurviveARestartWithPendingDeadLetters`, `LateKeyMoveTest.partitionWithoutASnapshotRowKnowsTheColumnsOfTheSnapshot`. The rest is the expected failure `rejectsAnEventThatMisstatesItsRow`.
+
+The sample was later replaced; see `debezium-absent-fields.md`. The other cases became assumptions, tested by `appliesAnEventThatEqualsThatOfACorrectChange`.

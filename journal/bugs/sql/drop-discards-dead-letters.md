@@ -13,3 +13,5 @@ A letter still has no content if Kafka removes its record before the letter is w
 **Cost.** With letters pending, the command needs access to Kafka. `AdminClient.dropJob` does not write them.
 
 **Test.** `MissingRecordsTest.dropWritesEachPendingDeadLetterOnce`; `deadLetterKeepsARecordThatRetentionRemovesBeforeItIsWritten` is an expected failure.
+
+A later change keeps the content; see `../../decisions/dead-letter-backups.md`.

@@ -34,7 +34,7 @@ final class CoordinatorCheckpointReader implements CheckpointReader {
   public CompletableFuture<List<Split>> fetchSplits() {
     // The second stage leaves the loop, so that no callback of a connector runs on it.
     return CompletableFuture.completedFuture(request)
-        .thenComposeAsync(sent -> coordinator.call(sent, CALL_TIMEOUT), loop::execute)
+        .thenComposeAsync(sent -> coordinator.call(sent, CALL_TIMEOUT), loop)
         .handleAsync(
             (response, failure) -> {
               if (failure != null) {
