@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
@@ -162,7 +163,17 @@ final class SparseJobFaults {
   private void changeLeaders() {
     Generation generation = job.getLog().getWriters().getGeneration();
     for (int count = 0; count < 8; count++) {
-      world.getCluster().runFor(draws.drawMillis(0, 1000));
+      // One late report makes it likely that the leader fails after it has answered the other.
+      FakeNetwork network = world.getCluster().getNetwork();
+      WorkerIdentity lateWorker =
+          job.getLog().getWriters().getPlan().getGroups(count % 2).getWorker();
+      network.setInterceptor(
+          message ->
+              message.request().getReportPhase().getWorker().equals(lateWorker)
+                  ? Duration.ofMillis(300)
+                  : Duration.ZERO);
+      world.getCluster().runFor(Duration.ofMillis(draws.drawInt(0, 1000)));
+      network.setInterceptor(_ -> Duration.ZERO);
       NodeId leaderId = cluster.consensus.findLeader().orElseThrow();
       CoordinatorHost leader =
           cluster.coordinators.stream()

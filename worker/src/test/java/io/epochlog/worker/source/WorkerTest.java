@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterPosition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -168,6 +169,42 @@ class WorkerTest {
     assertThat(source.pollCount).isEqualTo(pollCount);
     assertThat(source.openReaderCount).isZero();
     assertThat(fixture.node.getLiveBufferCount()).isZero();
+  }
+
+  @Test
+  void keepsAnAdoptedWriterAndRepeatsItsAnsweredReport() {
+    source.rowsPerSplit = 10;
+    fixture.startGeneration(1, 2);
+    ReportPhaseRequest report = fixture.completeCheckpoint();
+
+    fixture.coordinator.assignWriters(fixture.createAssignment(1, 2).setAdopted(true).build());
+    fixture.runForMillis(10);
+    fixture.coordinator.updateWriters(state -> state.setBarrierEpoch(1).setNeedsReport(true));
+    fixture.runForMillis(10);
+
+    assertThat(fixture.coordinator.getCheckpointReports(1)).containsExactly(report, report);
+  }
+
+  @Test
+  void reportsAnAdoptedWriterThatHasClosedAndNeverRestartsIt() {
+    fixture.startGeneration(1, 2);
+    fixture.completeCheckpoint();
+    fixture.coordinator.assignWriters();
+    fixture.runForMillis(10);
+
+    WriterAssignment adopted = fixture.createAssignment(1, 2).setAdopted(true).build();
+    fixture.coordinator.assignWriters(adopted);
+    fixture.runForMillis(500);
+
+    assertThat(source.openReaderCount).isZero();
+    assertThat(
+            fixture
+                .coordinator
+                .getRequests(Request.BodyCase.POLL_ASSIGNMENTS)
+                .getLast()
+                .getPollAssignments()
+                .getClosedWriterGenerationsMap())
+        .isEqualTo(Map.of(adopted.getStartPhase().getLogId(), 1L));
   }
 
   @Test
