@@ -212,7 +212,7 @@
                     <include>ChangelogModelIT</include>
                     <include>CheckpointProtocolIT</include>
                     <include>OpenUpdateIT</include>
-                    <include>OwnershipIT</include>
+                    <include>PredecessorRestoreIT</include>
                     <include>SqlChangelogIT</include>
                   </includes>
                   <groups>oldest-flink</groups>

@@ -8,15 +8,11 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
 import io.epochlog.testing.ExpectedFailure;
-import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.jobgraph.JobGraph;
@@ -28,37 +24,13 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
-import org.apache.flink.util.FileUtils;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Several submissions that write one log, with Flink in this JVM. */
 @Timeout(300)
-class OwnershipIT {
+class OwnershipIT extends CountingJobFixture {
   private static final AtomicBoolean HAS_FAILED = new AtomicBoolean();
-  private static LogFixture fixture;
-
-  private final Configuration configuration = LogFixture.createFlinkConfiguration();
-  private String jobName;
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    fixture = new LogFixture();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    fixture.close();
-  }
-
-  @BeforeEach
-  void submitJob() throws IOException {
-    jobName = fixture.submitJob();
-  }
 
   /** Flink recovers from no savepoint, so a new job manager starts the same graph without state. */
   @Test
@@ -144,45 +116,6 @@ class OwnershipIT {
   }
 
   @Test
-  @Tag("oldest-flink")
-  void predecessorOfAStoredSavepointIsRefusedWithItsPath() throws Exception {
-    fixture.retainCheckpoints(configuration, jobName);
-    List<String> savepoints = takeTwoUncommittedSavepoints();
-
-    assertThatThrownBy(() -> runFromSavepoint(savepoints.get(0), createSink()))
-        .rootCause()
-        .hasMessageContaining(savepoints.get(1) + "/_metadata");
-    runFromSavepoint(savepoints.get(1), createSink());
-
-    fixture.assertExactOutput(jobName, 20_000);
-  }
-
-  @Test
-  @Tag("oldest-flink")
-  void predecessorOfASavepointWithoutMetadataNeedsNoOption() throws Exception {
-    fixture.retainCheckpoints(configuration, jobName);
-    List<String> savepoints = takeTwoUncommittedSavepoints();
-    FileUtils.deleteDirectory(Path.of(URI.create(savepoints.get(1))).toFile());
-
-    runFromSavepoint(savepoints.get(0), createSink());
-
-    fixture.assertExactOutput(jobName, 20_000);
-  }
-
-  /** With the checkpoint storage of the job manager, no task learns the path of a savepoint. */
-  @Test
-  void predecessorOfASavepointAtAnUnknownPathIsRefusedUntilThatIsGivenUp() throws Exception {
-    String predecessor = takeTwoUncommittedSavepoints().get(0);
-
-    assertThatThrownBy(() -> runFromSavepoint(predecessor, createSink()))
-        .rootCause()
-        .hasMessageContaining("withDiscardPendingCheckpoint()");
-    runFromSavepoint(predecessor, createSink().withDiscardPendingCheckpoint());
-
-    fixture.assertExactOutput(jobName, 20_000);
-  }
-
-  @Test
   void embeddedApplicationWithAnotherStoreCannotReplaceACheckpoint() throws Exception {
     createFirstCheckpoint("first store");
 
@@ -210,45 +143,6 @@ class OwnershipIT {
         log.createCheckpoint(log.getInitialCheckpoint(), List.of(writer.stageCut()));
       }
     }
-  }
-
-  /** Flink sends no completion notice for a savepoint that does not stop the job. */
-  private List<String> takeTwoUncommittedSavepoints() throws Exception {
-    configuration.setString("execution.checkpointing.interval", "1000h");
-    configuration.setString("execution.checkpointing.min-pause", "1000h");
-    JobClient job = startJob(20_000, 100, createSink());
-    String directory = fixture.getDirectory().toUri().toString();
-    List<String> savepoints = new ArrayList<>();
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .ignoreExceptions()
-        .until(
-            () -> {
-              savepoints.add(job.triggerSavepoint(directory, SavepointFormatType.CANONICAL).get());
-              return savepoints.size() == 2;
-            });
-    job.cancel().get();
-    fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
-    configuration.removeKey("execution.checkpointing.min-pause");
-    configuration.setString("execution.checkpointing.interval", "100ms");
-    return savepoints;
-  }
-
-  private void runFromSavepoint(String savepoint, EpochlogSink<long[]> sink) throws Exception {
-    configuration.setString("execution.state-recovery.path", savepoint);
-    startJob(20_000, 100_000, sink).getJobExecutionResult().get();
-  }
-
-  private EpochlogSink<long[]> createSink() {
-    return CountingJob.createSink(fixture.getConfigFile(), jobName);
-  }
-
-  private JobClient startJob(long rowCount, long rowsPerSecond, EpochlogSink<long[]> sink)
-      throws Exception {
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(configuration);
-    CountingJob.countEvents(environment, rowCount, rowsPerSecond).sinkTo(sink);
-    return environment.executeAsync();
   }
 
   private MiniCluster startFlink(JobGraph graph) throws Exception {

@@ -1,0 +1,86 @@
+package io.epochlog.connector.flink;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.util.FileUtils;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A new submission restores the predecessor of a savepoint that is not committed. */
+@Timeout(300)
+class PredecessorRestoreIT extends CountingJobFixture {
+  @Test
+  @Tag("oldest-flink")
+  void predecessorOfAStoredSavepointIsRefusedWithItsPath() throws Exception {
+    fixture.retainCheckpoints(configuration, jobName);
+    List<String> savepoints = takeTwoUncommittedSavepoints();
+
+    assertThatThrownBy(() -> runFromSavepoint(savepoints.get(0), createSink()))
+        .rootCause()
+        .hasMessageContaining(savepoints.get(1) + "/_metadata");
+    runFromSavepoint(savepoints.get(1), createSink());
+
+    fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  @Test
+  @Tag("oldest-flink")
+  void predecessorOfASavepointWithoutMetadataNeedsNoOption() throws Exception {
+    fixture.retainCheckpoints(configuration, jobName);
+    List<String> savepoints = takeTwoUncommittedSavepoints();
+    FileUtils.deleteDirectory(Path.of(URI.create(savepoints.get(1))).toFile());
+
+    runFromSavepoint(savepoints.get(0), createSink());
+
+    fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  /** With the checkpoint storage of the job manager, no task learns the path of a savepoint. */
+  @Test
+  void predecessorOfASavepointAtAnUnknownPathIsRefusedUntilThatIsGivenUp() throws Exception {
+    String predecessor = takeTwoUncommittedSavepoints().get(0);
+
+    assertThatThrownBy(() -> runFromSavepoint(predecessor, createSink()))
+        .rootCause()
+        .hasMessageContaining("withDiscardPendingCheckpoint()");
+    runFromSavepoint(predecessor, createSink().withDiscardPendingCheckpoint());
+
+    fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  /** Flink sends no completion notice for a savepoint that does not stop the job. */
+  private List<String> takeTwoUncommittedSavepoints() throws Exception {
+    configuration.setString("execution.checkpointing.interval", "1000h");
+    configuration.setString("execution.checkpointing.min-pause", "1000h");
+    JobClient job = startJob(20_000, 100, createSink());
+    String directory = fixture.getDirectory().toUri().toString();
+    List<String> savepoints = new ArrayList<>();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(
+            () -> {
+              savepoints.add(job.triggerSavepoint(directory, SavepointFormatType.CANONICAL).get());
+              return savepoints.size() == 2;
+            });
+    job.cancel().get();
+    fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
+    configuration.removeKey("execution.checkpointing.min-pause");
+    configuration.setString("execution.checkpointing.interval", "100ms");
+    return savepoints;
+  }
+
+  private void runFromSavepoint(String savepoint, EpochlogSink<long[]> sink) throws Exception {
+    configuration.setString("execution.state-recovery.path", savepoint);
+    startJob(20_000, 100_000, sink).getJobExecutionResult().get();
+  }
+}
