@@ -127,6 +127,12 @@ public abstract class SinkContract {
         .toList();
   }
 
+  /** Returns {@code driver}, which is closed after the test at the latest. */
+  SinkDriver closeAfterTest(SinkDriver driver) {
+    drivers.add(driver);
+    return driver;
+  }
+
   /** Closes every connection that the test has opened. */
   @AfterEach
   protected void closeDrivers() {

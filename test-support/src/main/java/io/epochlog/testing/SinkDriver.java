@@ -19,6 +19,7 @@ import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,10 +59,19 @@ public final class SinkDriver implements AutoCloseable {
 
   /** Claims from sequence 0, and resumes after the progress that the sink returns. */
   public List<VnodeProgress> claimVnodes() throws SinkException {
+    return claimVnodesFrom(_ -> 0);
+  }
+
+  /** Is {@link #claimVnodes()} for a sink that starts at the given sequence of each vnode. */
+  public List<VnodeProgress> claimVnodesFrom(IntToLongFunction startingSequences)
+      throws SinkException {
     List<VnodeProgress> stored =
         connection.claimVnodes(
             IntStream.range(claim.vnodes().start(), claim.vnodes().end())
-                .mapToObj(vnode -> new VnodeProgress(vnode, new Epoch(0), 0))
+                .mapToObj(
+                    vnode ->
+                        new VnodeProgress(
+                            vnode, new Epoch(0), startingSequences.applyAsLong(vnode)))
                 .toList());
     for (VnodeProgress progress : stored) {
       committedSequences[progress.vnode()] = progress.nextSequence();

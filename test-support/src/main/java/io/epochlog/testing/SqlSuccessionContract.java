@@ -6,13 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.FormerSink;
-import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
-import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,7 +39,8 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
 
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OTHER_SCHEMA")
-  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(Succession succession) throws Exception {
+  void keepsTheVersionsOfKeysThatAReplacedSinkHasDeleted(ReplacementKind succession)
+      throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
       former
           .addRow(0, 2, 1, "old")
@@ -53,7 +52,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     try (SinkDriver successor =
         openSuccessor(
             VERSIONED_SCHEMA,
-            succession == Succession.OTHER_JOB ? KEEPING : VERSIONED,
+            succession == ReplacementKind.OTHER_JOB ? KEEPING : VERSIONED,
             succession)) {
       successor.addRow(0, 1, 2, "late").addRow(0, 2, 2, "new").commitRows();
     }
@@ -64,7 +63,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   /** Each job writes a lower vnode and an earlier epoch than its predecessor. */
   @Test
   void usesOnlyTheDeletedVersionsOfEarlierJobs() throws Exception {
-    List<FormerSink> dropped = new ArrayList<>();
+    List<PredecessorSink> dropped = new ArrayList<>();
     for (int index = 0; index < 3; index++) {
       SinkId id = new SinkId(new UUID(5, index));
       try (SinkDriver job =
@@ -81,10 +80,12 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
         job.addRow(3, 3, 4 + 2 * index, "late").commitRows();
         assertThat(readIds()).containsExactly(1L);
       }
-      dropped.addFirst(new FormerSink(id, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
+      dropped.addFirst(
+          new PredecessorSink(id, createFormerOptions(VERSIONED), ReplacementKind.OTHER_JOB));
       SinkId otherDatabaseId = new SinkId(new UUID(6, index));
       dropped.addFirst(
-          new FormerSink(otherDatabaseId, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
+          new PredecessorSink(
+              otherDatabaseId, createFormerOptions(VERSIONED), ReplacementKind.OTHER_JOB));
     }
   }
 
@@ -99,11 +100,12 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     assertThat(createSink(VERSIONED_SCHEMA, VERSIONED).isTargetEmpty()).isTrue();
     assertFailure(
             SinkException.Kind.REJECTED,
-            () -> openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_JOB))
+            () -> openSuccessor(VERSIONED_SCHEMA, VERSIONED, ReplacementKind.OTHER_JOB))
         .contains("deleted_keys: keep");
 
     Map<String, String> options = withOption(VERSIONED, "deleted_keys", choice);
-    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, options, Succession.OTHER_JOB)) {
+    try (SinkDriver successor =
+        openSuccessor(VERSIONED_SCHEMA, options, ReplacementKind.OTHER_JOB)) {
       successor.addRow(0, 1, 2, "late").commitRows();
     }
 
@@ -115,30 +117,38 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   @ValueSource(booleans = {true, false})
   void keepsTheVersionsOfARemovedSinkOnlyIfItsDeletesHaveEmptiedTheTable(boolean isEmptiedBySink)
       throws Exception {
-    FormerSink first = runSink(1, VERSIONED, Succession.OTHER_JOB, List.of(), DELETE, 1, 3);
-    FormerSink removed =
+    PredecessorSink first =
+        runSink(1, VERSIONED, ReplacementKind.OTHER_JOB, List.of(), DELETE, 1, 3);
+    PredecessorSink removed =
         runSink(
             2,
             KEEPING,
-            Succession.REMOVED,
+            ReplacementKind.REMOVED,
             List.of(first),
             isEmptiedBySink ? DELETE : INSERT,
             2,
             3);
     executeSql("DELETE FROM events");
 
-    runSink(3, VERSIONED, Succession.REMOVED, List.of(removed, first), INSERT, 2, 2);
+    runSink(3, VERSIONED, ReplacementKind.REMOVED, List.of(removed, first), INSERT, 2, 2);
 
     assertThat(readIds()).isEqualTo(isEmptiedBySink ? List.of() : List.of(2L));
   }
 
   @Test
-  void ignoresTheVersionsOfAnotherJobUnlessItIsToKeepThem() throws Exception {
+  void ignoresTheVersionsOfAnotherJobOnlyIfItIsToForgetThem() throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
       former.addRow(0, 2, 1, "old").addChange(DELETE, 0, 1, 3, "").commitRows();
     }
 
-    try (SinkDriver successor = openSuccessor(VERSIONED_SCHEMA, VERSIONED, Succession.OTHER_JOB)) {
+    assertFailure(
+        SinkException.Kind.REJECTED,
+        () -> openSuccessor(VERSIONED_SCHEMA, VERSIONED, ReplacementKind.OTHER_JOB));
+    try (SinkDriver successor =
+        openSuccessor(
+            VERSIONED_SCHEMA,
+            withOption(VERSIONED, "deleted_keys", "forget"),
+            ReplacementKind.OTHER_JOB)) {
       successor.addRow(0, 1, 1, "new").commitRows();
     }
 
@@ -152,10 +162,11 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
       former.addRow(0, 2, 1, "old").addChange(DELETE, 0, 1, 3, "").commitRows();
     }
     SinkId id = new SinkId(new UUID(2, 2));
-    List<FormerSink> formers =
+    List<PredecessorSink> formers =
         isFormerRecorded
             ? List.of(
-                new FormerSink(FORMER_ID, createFormerOptions(VERSIONED), Succession.OTHER_SCHEMA))
+                new PredecessorSink(
+                    FORMER_ID, createFormerOptions(VERSIONED), ReplacementKind.OTHER_SCHEMA))
             : List.of();
     String chosenName = "epochlog_keys_" + id.toString().replace("-", "") + "_previous";
     assertFailure(
@@ -172,7 +183,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
 
   @ParameterizedTest
   @EnumSource(names = {"REMOVED", "OTHER_JOB"})
-  void forgetsTheVersionsOfARemovedSinkWhoseTableWasEmptied(Succession succession)
+  void forgetsTheVersionsOfARemovedSinkWhoseTableWasEmptied(ReplacementKind succession)
       throws Exception {
     try (SinkDriver former = openFormerSink(VERSIONED_SCHEMA, VERSIONED)) {
       former.addRow(0, 1, 9, "old").addChange(DELETE, 0, 2, 9, "").commitRows();
@@ -187,49 +198,6 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   }
 
   @Test
-  void findsTheProgressOfAnotherSinkInThatSinksProgressTable() throws Exception {
-    try (SinkDriver former = openFormerSink(SCHEMA, Map.of("progress_table", "mover"))) {
-      assertThat(createSink(SCHEMA).inspectTarget(List.of()).hasLoggedRows()).isFalse();
-      former.addRow(0, 1, "a").commitRows();
-    }
-    ConnectorOptions formerOptions =
-        getConnectionOptions().withOption("table", "events").withOption("progress_table", "mover");
-
-    assertThat(createSink(SCHEMA).inspectTarget(List.of(formerOptions)))
-        .returns(Set.of(FORMER_ID), TargetHistory::committedSinkIds)
-        .returns(true, TargetHistory::hasLoggedRows)
-        .returns(false, TargetHistory::mayHaveLoggedRows);
-  }
-
-  @Test
-  void recognizesTheRowsOfAnUnknownSinkInATableWithoutLogPositions() throws Exception {
-    executeSql("CREATE TABLE events (id bigint, name text)");
-    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
-      assertThat(createSink(SCHEMA).inspectTarget(List.of()).mayHaveLoggedRows()).isFalse();
-      former.addRow(0, 1, "a").commitRows();
-    }
-
-    TargetHistory history = createSink(SCHEMA).inspectTarget(List.of());
-
-    assertThat(history.mayHaveLoggedRows()).isTrue();
-    assertThat(history.committedSinkIds()).containsExactly(FORMER_ID);
-  }
-
-  @Test
-  void recognizesARenamedTableByItsId() throws Exception {
-    String tableId;
-    try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
-      StoreIdentity store = former.getConnection().identifyStore();
-      tableId = store.systemId() + "/" + store.tableId();
-      former.addRow(0, 1, "a").commitRows();
-    }
-    executeSql("ALTER TABLE events RENAME TO renamed");
-
-    assertThat(createSink(SCHEMA, Map.of("table", "renamed")).inspectTarget(List.of()).tableIds())
-        .containsExactly(tableId);
-  }
-
-  @Test
   void refusesTheCommitOfAnEndedSinkOnceItIsFenced() throws Exception {
     try (SinkDriver ended = openFormerSink(SCHEMA, Map.of())) {
       ended.addRow(0, 1, "late");
@@ -238,7 +206,9 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
       }
       createSink(SCHEMA)
           .fenceReaders(
-              new FormerSink(FORMER_ID, createFormerOptions(Map.of()), Succession.REMOVED), 0);
+              new PredecessorSink(
+                  FORMER_ID, createFormerOptions(Map.of()), ReplacementKind.REMOVED),
+              0);
 
       assertThatExceptionOfType(SinkException.class).isThrownBy(ended::commitRows);
     }
@@ -254,7 +224,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     }
     executeSql("DELETE FROM epochlog_progress");
 
-    try (SinkDriver successor = openSuccessor(SCHEMA, options, Succession.INHERITED)) {
+    try (SinkDriver successor = openSuccessor(SCHEMA, options, ReplacementKind.INHERITED)) {
       successor.addRow(0, -1, "a").commitRows();
     }
 
@@ -267,10 +237,10 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
       former.addRow(1, 1, "a").addRow(1, 2, "b").commitRows();
     }
 
-    try (SinkDriver successor = openSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+    try (SinkDriver successor = openSuccessor(SCHEMA, Map.of(), ReplacementKind.INHERITED)) {
       assertThat(successor.getCommittedSequence(1)).isEqualTo(2);
       successor.addRow(1, 3, "c").commitRows();
-      try (SinkDriver restarted = openSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+      try (SinkDriver restarted = openSuccessor(SCHEMA, Map.of(), ReplacementKind.INHERITED)) {
         assertThat(restarted.getCommittedSequence(1)).isEqualTo(3);
       }
     }
@@ -283,14 +253,14 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     }
     List<VnodeProgress> missing =
         IntStream.range(0, ALL_VNODES.end()).mapToObj(VnodeProgress::createMissing).toList();
-    try (SinkDriver successor = createSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+    try (SinkDriver successor = createSuccessor(SCHEMA, Map.of(), ReplacementKind.INHERITED)) {
       assertThat(successor.getConnection().claimVnodes(missing))
           .noneMatch(VnodeProgress::isMissing);
     }
 
     executeSql("DROP TABLE " + createSuccessorProgressName());
 
-    try (SinkDriver successor = createSuccessor(SCHEMA, Map.of(), Succession.INHERITED)) {
+    try (SinkDriver successor = createSuccessor(SCHEMA, Map.of(), ReplacementKind.INHERITED)) {
       assertThat(successor.getConnection().claimVnodes(missing)).isEqualTo(missing);
     }
   }
@@ -300,12 +270,14 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     try (SinkDriver former = openFormerSink(SCHEMA, Map.of())) {
       former.addRow(0, 1, "a").addRow(1, 2, "b").commitRows();
     }
-    openSuccessor(SCHEMA, Map.of(), Succession.INHERITED).close();
+    openSuccessor(SCHEMA, Map.of(), ReplacementKind.INHERITED).close();
     executeSql("DROP TABLE " + createSuccessorProgressName());
     executeSql("DROP TABLE events");
 
-    List<FormerSink> replaced =
-        List.of(new FormerSink(FORMER_ID, createFormerOptions(Map.of()), Succession.INHERITED));
+    List<PredecessorSink> replaced =
+        List.of(
+            new PredecessorSink(
+                FORMER_ID, createFormerOptions(Map.of()), ReplacementKind.INHERITED));
     Sink sink = createSink(SCHEMA, Map.of("progress_table", createSuccessorProgressName()));
     for (int vnode = 0; vnode < 2; vnode++) {
       SinkClaim claim =
@@ -329,7 +301,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
         frozen.writeRows();
       }
 
-      try (SinkDriver successor = openSuccessor(SCHEMA, UPSERT, Succession.REMOVED)) {
+      try (SinkDriver successor = openSuccessor(SCHEMA, UPSERT, ReplacementKind.REMOVED)) {
         successor.addRow(0, 1, "new").commitRows();
       }
 
@@ -372,10 +344,11 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
       other.addChange(DELETE, 0, 1, 3, "").commitRows();
     }
     SinkId id = new SinkId(new UUID(2, 2));
-    List<FormerSink> formers =
+    List<PredecessorSink> formers =
         List.of(
-            new FormerSink(FORMER_ID, createFormerOptions(VERSIONED), Succession.REMOVED),
-            new FormerSink(otherId, createFormerOptions(VERSIONED), Succession.OTHER_JOB));
+            new PredecessorSink(FORMER_ID, createFormerOptions(VERSIONED), ReplacementKind.REMOVED),
+            new PredecessorSink(
+                otherId, createFormerOptions(VERSIONED), ReplacementKind.OTHER_JOB));
     assertFailure(
             SinkException.Kind.REJECTED,
             () -> claimVnodes(createDriver(VERSIONED_SCHEMA, KEEPING, id, formers)))
@@ -390,10 +363,11 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
 
   @ParameterizedTest
   @EnumSource(names = {"REMOVED", "OTHER_JOB"})
-  void ignoresTheKeyTableOfATableThatAnotherHasReplaced(Succession succession) throws Exception {
+  void ignoresTheKeyTableOfATableThatAnotherHasReplaced(ReplacementKind succession)
+      throws Exception {
     Map<String, String> reload = withOption(VERSIONED, "table", "reloaded");
-    FormerSink reloader = runSink(1, reload, succession, List.of(), DELETE, 2, 3);
-    FormerSink former = runSink(2, VERSIONED, succession, List.of(), DELETE, 1, 3);
+    PredecessorSink reloader = runSink(1, reload, succession, List.of(), DELETE, 2, 3);
+    PredecessorSink former = runSink(2, VERSIONED, succession, List.of(), DELETE, 1, 3);
     executeSql("INSERT INTO reloaded (id, version) VALUES (3, 1)");
     executeSql("DROP TABLE events");
     executeSql("ALTER TABLE reloaded RENAME TO events");
@@ -411,15 +385,15 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
 
   @ParameterizedTest
   @EnumSource(names = {"REMOVED", "REPLACED", "OTHER_JOB"})
-  void keepsTheDeletedVersionsOfARenamedTable(Succession succession) throws Exception {
+  void keepsTheDeletedVersionsOfARenamedTable(ReplacementKind succession) throws Exception {
     Map<String, String> options = withOption(VERSIONED, "table", "former");
-    FormerSink former = runSink(1, options, succession, List.of(), DELETE, 1, 3);
+    PredecessorSink former = runSink(1, options, succession, List.of(), DELETE, 1, 3);
     executeSql("INSERT INTO former (id, version) VALUES (2, 1)");
     executeSql("ALTER TABLE former RENAME TO events");
 
     runSink(
         2,
-        succession == Succession.OTHER_JOB ? KEEPING : VERSIONED,
+        succession == ReplacementKind.OTHER_JOB ? KEEPING : VERSIONED,
         succession,
         List.of(former),
         INSERT,
@@ -434,8 +408,8 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   void asksForTheKeyTableOfAReplacedSinkOnlyIfItsTableMayBeACopy(
       boolean isCopy, boolean isFormerTableDropped) throws Exception {
     Map<String, String> options = withOption(VERSIONED, "table", "former");
-    runSink(1, options, Succession.REPLACED, List.of(), INSERT, 2, 1);
-    FormerSink former = runSink(1, options, Succession.REPLACED, List.of(), DELETE, 1, 3);
+    runSink(1, options, ReplacementKind.REPLACED, List.of(), INSERT, 2, 1);
+    PredecessorSink former = runSink(1, options, ReplacementKind.REPLACED, List.of(), DELETE, 1, 3);
     executeSql("CREATE TABLE events (id bigint PRIMARY KEY, version bigint, name text)");
     executeSql("INSERT INTO events SELECT id, version, name FROM former WHERE " + isCopy);
     if (isFormerTableDropped) {
@@ -444,48 +418,55 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     if (isCopy) {
       assertFailure(
               SinkException.Kind.REJECTED,
-              () -> runSink(2, VERSIONED, Succession.REPLACED, List.of(former), INSERT, 1, 2))
-          .contains("Rename that key table");
+              () -> runSink(2, VERSIONED, ReplacementKind.REPLACED, List.of(former), INSERT, 1, 2))
+          .contains("--key-table", getKeyTableName(former.sinkId()));
       executeSql(
           "ALTER TABLE %s RENAME TO %s"
               .formatted(
                   getKeyTableName(former.sinkId()), getKeyTableName(new SinkId(new UUID(7, 2)))));
     }
 
-    runSink(2, VERSIONED, Succession.REPLACED, List.of(former), INSERT, 1, 2);
+    runSink(2, VERSIONED, ReplacementKind.REPLACED, List.of(former), INSERT, 1, 2);
 
     assertThat(readIds()).containsExactly(isCopy ? 2L : 1L);
   }
 
   @Test
   void asksForTheKeyTableOfASinkThatHasMovedOnToAnotherTable() throws Exception {
-    FormerSink former = runSink(1, VERSIONED, Succession.OTHER_JOB, List.of(), INSERT, 1, 1);
+    PredecessorSink former =
+        runSink(1, VERSIONED, ReplacementKind.OTHER_JOB, List.of(), INSERT, 1, 1);
     executeSql("CREATE TABLE other (id bigint PRIMARY KEY, version bigint, name text)");
     Map<String, String> options = withOption(VERSIONED, "table", "other");
-    FormerSink updated = runSink(1, options, Succession.OTHER_JOB, List.of(), DELETE, 1, 3);
+    PredecessorSink updated =
+        runSink(1, options, ReplacementKind.OTHER_JOB, List.of(), DELETE, 1, 3);
 
     assertFailure(
             SinkException.Kind.REJECTED,
-            () -> runSink(2, KEEPING, Succession.OTHER_JOB, List.of(updated, former), INSERT, 1, 2))
+            () ->
+                runSink(
+                    2, KEEPING, ReplacementKind.OTHER_JOB, List.of(updated, former), INSERT, 1, 2))
         .contains("_previous");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void asksForItsOwnKeyTableOnlyAfterALaterJob(boolean isOtherJobLater) throws Exception {
-    FormerSink removed = runSink(1, VERSIONED, Succession.REMOVED, List.of(), DELETE, 1, 3);
-    FormerSink other = runSink(2, VERSIONED, Succession.OTHER_JOB, List.of(), INSERT, 2, 1);
-    List<FormerSink> formers = isOtherJobLater ? List.of(other, removed) : List.of(removed, other);
+    PredecessorSink removed =
+        runSink(1, VERSIONED, ReplacementKind.REMOVED, List.of(), DELETE, 1, 3);
+    PredecessorSink other =
+        runSink(2, VERSIONED, ReplacementKind.OTHER_JOB, List.of(), INSERT, 2, 1);
+    List<PredecessorSink> formers =
+        isOtherJobLater ? List.of(other, removed) : List.of(removed, other);
     Map<String, String> options = withOption(VERSIONED, "deleted_keys", "forget");
     if (isOtherJobLater) {
       assertFailure(
               SinkException.Kind.REJECTED,
-              () -> runSink(3, options, Succession.REMOVED, formers, INSERT, 1, 2))
-          .contains(getKeyTableName(removed.sinkId()), "drop it");
+              () -> runSink(3, options, ReplacementKind.REMOVED, formers, INSERT, 1, 2))
+          .contains(getKeyTableName(removed.sinkId()), "--forget-deleted-keys");
       executeSql("DROP TABLE " + getKeyTableName(removed.sinkId()));
     }
 
-    runSink(3, options, Succession.REMOVED, formers, INSERT, 1, 2);
+    runSink(3, options, ReplacementKind.REMOVED, formers, INSERT, 1, 2);
 
     assertThat(readIds()).isEqualTo(isOtherJobLater ? List.of(1L, 2L) : List.of(2L));
   }
@@ -493,28 +474,29 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   /** The successor's key table outlives a restore of the tables from before the replacement. */
   @Test
   void usesThePredecessorsKeyTableAfterARestoreOfSingleTables() throws Exception {
-    FormerSink former = runSink(1, VERSIONED, Succession.INHERITED, List.of(), INSERT, 1, 1);
+    PredecessorSink former =
+        runSink(1, VERSIONED, ReplacementKind.INHERITED, List.of(), INSERT, 1, 1);
     String keyTable = getKeyTableName(former.sinkId());
     executeSql("CREATE TABLE saved_keys AS SELECT * FROM " + keyTable);
     executeSql("CREATE TABLE saved_progress AS SELECT * FROM epochlog_progress");
-    runSink(2, VERSIONED, Succession.REMOVED, List.of(former), INSERT, 1, 9);
+    runSink(2, VERSIONED, ReplacementKind.REMOVED, List.of(former), INSERT, 1, 9);
     executeSql("CREATE UNIQUE INDEX saved_index ON saved_keys (key_1)");
     executeSql("ALTER TABLE saved_keys RENAME TO " + keyTable);
     executeSql("DELETE FROM epochlog_progress");
     executeSql("INSERT INTO epochlog_progress SELECT * FROM saved_progress");
     executeSql("UPDATE events SET version = 1");
 
-    runSink(2, VERSIONED, Succession.REMOVED, List.of(former), INSERT, 1, 2);
+    runSink(2, VERSIONED, ReplacementKind.REMOVED, List.of(former), INSERT, 1, 2);
 
     assertThat(queryText("SELECT version FROM events")).containsExactly("2");
   }
 
   /** Commits one change through the sink of {@code index}, and describes that as a former one. */
-  private FormerSink runSink(
+  private PredecessorSink runSink(
       int index,
       Map<String, String> options,
-      Succession succession,
-      List<FormerSink> formers,
+      ReplacementKind succession,
+      List<PredecessorSink> formers,
       Operation operation,
       int id,
       int version)
@@ -524,7 +506,7 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
         claimVnodes(createDriver(VERSIONED_SCHEMA, options, sinkId, formers))) {
       StoreIdentity store = driver.getConnection().identifyStore();
       driver.addChange(operation, 0, id, version, "").commitRows();
-      return new FormerSink(
+      return new PredecessorSink(
           sinkId,
           createFormerOptions(options),
           succession,
@@ -556,21 +538,21 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
   }
 
   private SinkDriver openSuccessor(
-      Schema schema, Map<String, String> options, Succession succession)
+      Schema schema, Map<String, String> options, ReplacementKind succession)
       throws SinkException, SQLException {
     return claimVnodes(createSuccessor(schema, options, succession));
   }
 
   /** The successor differs from the former sink only in its progress table. */
   private SinkDriver createSuccessor(
-      Schema schema, Map<String, String> options, Succession succession) throws SQLException {
+      Schema schema, Map<String, String> options, ReplacementKind succession) throws SQLException {
     Map<String, String> nextOptions = new HashMap<>(options);
     nextOptions.put("progress_table", createSuccessorProgressName());
     return createDriver(
         schema,
         nextOptions,
         new SinkId(new UUID(2, 2)),
-        List.of(new FormerSink(FORMER_ID, createFormerOptions(options), succession)));
+        List.of(new PredecessorSink(FORMER_ID, createFormerOptions(options), succession)));
   }
 
   private ConnectorOptions createFormerOptions(Map<String, String> options) {
@@ -586,11 +568,14 @@ public abstract class SqlSuccessionContract extends SqlUpsertContract {
     return "next_progress";
   }
 
-  /** Creates an unopened driver, which the caller closes. */
+  /** Creates an unopened driver. */
   protected SinkDriver createDriver(
-      Schema schema, Map<String, String> options, SinkId sinkId, List<FormerSink> formerSinks) {
-    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, ALL_VNODES, formerSinks);
-    return new SinkDriver(createSink(schema, options), schema, claim);
+      Schema schema,
+      Map<String, String> options,
+      SinkId sinkId,
+      List<PredecessorSink> predecessors) {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, ALL_VNODES, predecessors);
+    return closeAfterTest(new SinkDriver(createSink(schema, options), schema, claim));
   }
 
   private static SinkDriver claimVnodes(SinkDriver driver) throws SinkException {

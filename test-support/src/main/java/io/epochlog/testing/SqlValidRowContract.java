@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Adds the tests that a valid row reaches the table or stops the sink, and is never a dead letter.
  */
-public abstract class SqlValidRowContract extends SqlSuccessionContract {
+public abstract class SqlValidRowContract extends SqlOwnershipContract {
   private static final String PARENT_TABLE_SQL =
       "CREATE TABLE parents (id bigint PRIMARY KEY, name text)";
   private static final String CHILD_TABLE_SQL =

@@ -1,110 +1,254 @@
 package io.epochlog.cli.admin;
 
+import com.google.common.base.Throwables;
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Plugins;
+import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.JobRecord;
-import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TargetRecord;
-import java.util.LinkedHashMap;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
-/** Fences removed sinks in their targets, where a commit may be on its way. */
-final class EndedSinks {
-  private EndedSinks() {}
+/** Fences the removed sinks of one job in their targets, to which a commit may be in flight. */
+record EndedSinks(
+    AdminClient admin,
+    ConnectorRegistry connectors,
+    String jobName,
+    Consumer<String> warningPrinter) {
+  static final String ABANDON_OPTION = "--abandon-target";
+  static final String ABANDON_DESCRIPTION =
+      "With --discard-undelivered: go ahead even if a commit in flight can still reach a target.";
+
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final String MISSING_DATABASE_STATE = "3D000";
+
+  /** One store that a sink has written. */
+  private record Shard(TargetRecord target, Sink sink, int index) {
+    /** Returns a value that is equal before and after the removal. */
+    List<Object> getKey() {
+      return List.of(target.getSinkId(), target.getSpec().getConnector(), index);
+    }
+
+    String describeFailure(SinkException failure) {
+      return "a commit of sink %s that is in flight can still arrive, because this command cannot fence shard %d: %s"
+          .formatted(
+              target.getSpec().getName(),
+              index,
+              Formats.formatSingleLine(String.valueOf(failure.getMessage())));
+    }
+  }
 
   /**
-   * Runs {@code removal}, and then fences the sinks that it has ended. The removal stands even if a
-   * target cannot be reached.
-   *
-   * @param isEnded selects those sinks by name
+   * Runs {@code removal}, fences the sinks that {@code isEnded} selects by name, and warns of a
+   * failure.
    */
-  static void fenceAfterRemoval(
-      AdminClient admin,
-      String jobName,
-      Predicate<String> isEnded,
-      Runnable removal,
-      Consumer<String> warningPrinter) {
+  void removeSinks(Predicate<String> isEnded, Runnable removal) {
     JobStatus job = admin.getJobStatus(jobName);
+    removal.run();
+    fenceShards(listEndedShards(job, isEnded))
+        .forEach(failure -> warningPrinter.accept("Warning: " + failure));
+  }
+
+  /** Is {@link #removeSinks}, but succeeds only once no commit of those sinks can arrive. */
+  void discardSinks(Predicate<String> isEnded, Runnable removal, boolean abandonsTarget) {
+    if (abandonsTarget) {
+      removeSinks(isEnded, removal);
+      return;
+    }
+    JobStatus job = admin.getJobStatus(jobName);
+    Set<List<Object>> settledKeys = new HashSet<>();
+    Set<String> pausedNames = new HashSet<>();
+    try {
+      for (Shard shard : listShards(job, isEnded)) {
+        if (shard.sink().canFenceReaders()
+            && !shard.target().getUnclaimed()
+            && !needsFence(shard, pausedNames)) {
+          settledKeys.add(shard.getKey());
+        }
+      }
+      removal.run();
+    } catch (CommandException | RpcException e) {
+      pausedNames.forEach(name -> setPaused(name, false));
+      throw e;
+    }
+    requireFences(
+        listEndedShards(job, isEnded).stream()
+            .filter(shard -> !settledKeys.contains(shard.getKey()))
+            .toList());
+  }
+
+  /** Fences the ended sinks of the newest job of this name that has any. */
+  void fenceEndedSinks() {
+    requireFences(
+        admin.getJobCatalog().getJobsList().stream()
+            .filter(job -> job.getSpec().getName().equals(jobName))
+            .map(job -> selectEnded(listShards(job)))
+            .filter(shards -> !shards.isEmpty())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new CommandException(
+                        "the cluster records no ended sink of a job named " + jobName)));
+  }
+
+  /**
+   * Returns true if this command can reach {@code shard}, and false if no commit is in flight to
+   * it. Otherwise it refuses the removal.
+   */
+  private boolean needsFence(Shard shard, Set<String> pausedNames) {
+    try {
+      shard.sink().checkAccess(shard.index());
+      return true;
+    } catch (SinkException failure) {
+      String name = shard.target().getSpec().getName();
+      boolean isPresentTarget = !shard.target().hasLastEpoch();
+      if ((isStoreGone(failure) && (!isPresentTarget || waitForDisconnection(name)))
+          || (isPresentTarget && settleCommits(name, pausedNames))) {
+        return false;
+      }
+      throw new CommandException(
+          "nothing was removed: %s. Repeat the command once it can reach the target with the sink's credentials. If the table is not used again, or may get one more commit, pass %s"
+              .formatted(shard.describeFailure(failure), ABANDON_OPTION));
+    }
+  }
+
+  /** A server that does not listen, or lacks the database, has no session that could commit. */
+  private static boolean isStoreGone(SinkException failure) {
+    return Throwables.getCausalChain(failure).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof ConnectException
+                    || cause instanceof UnknownHostException
+                    || (cause instanceof SQLException error
+                        && MISSING_DATABASE_STATE.equals(error.getSQLState())));
+  }
+
+  /** The workers may reach a server at an address where this machine finds none. */
+  private boolean waitForDisconnection(String sinkName) {
+    Polling.waitUntil(PAUSE_TIMEOUT, POLL_INTERVAL, () -> fetchSink(sinkName).getDisconnected());
+    return fetchSink(sinkName).getDisconnected();
+  }
+
+  /**
+   * Pauses the sink, and returns whether its workers have got an answer to each of their commits.
+   */
+  private boolean settleCommits(String sinkName, Set<String> pausedNames) {
+    if (!fetchSink(sinkName).getState().equals("paused")) {
+      pausedNames.add(sinkName);
+      setPaused(sinkName, true);
+    }
+    Polling.waitUntil(PAUSE_TIMEOUT, POLL_INTERVAL, () -> !fetchSink(sinkName).getPausePending());
+    return fetchSink(sinkName).getCommitsSettled();
+  }
+
+  private void setPaused(String sinkName, boolean isPaused) {
+    admin.updateSink(SinkCommand.createUpdate(jobName, sinkName).setPaused(isPaused).build());
+  }
+
+  private SinkStatus fetchSink(String sinkName) {
+    return JobProgress.selectSink(admin.getJobStatus(jobName), sinkName);
+  }
+
+  private List<Shard> listEndedShards(JobStatus job, Predicate<String> isEnded) {
+    return selectEnded(listShards(job, isEnded));
+  }
+
+  private static List<Shard> selectEnded(List<Shard> shards) {
+    Set<String> presentIds =
+        shards.stream()
+            .map(Shard::target)
+            .filter(target -> !target.hasLastEpoch())
+            .map(TargetRecord::getSinkId)
+            .collect(Collectors.toSet());
+    return shards.stream()
+        .filter(shard -> !presentIds.contains(shard.target().getSinkId()))
+        .toList();
+  }
+
+  /** Returns the stores of the selected sinks of {@code job} that had rows to commit. */
+  private List<Shard> listShards(JobStatus job, Predicate<String> isSelected) {
     List<String> sinkIds =
         job.getSinksList().stream()
-            .filter(sink -> isEnded.test(sink.getName()) && !sink.getState().equals("finished"))
+            .filter(sink -> isSelected.test(sink.getName()) && !sink.getState().equals("finished"))
             .map(SinkStatus::getSinkId)
             .toList();
-    removal.run();
-    // The catalog has every target that a reader of an ended sink may have written.
-    Optional<JobRecord> record = admin.findJobRecord(job.getLogId());
-    if (record.isPresent()) {
-      ConnectorRegistry connectors =
-          Plugins.loadConnectors()
-              .withFeatureLevel(FeatureLevel.fromNumber(record.get().getFeatureLevel()));
-      JobSpec spec = record.get().getSpec();
-      for (String sinkId : sinkIds) {
-        listTargets(connectors, record.get(), sinkId)
-            .forEach(target -> fenceSink(connectors, spec, target, warningPrinter));
-      }
-    }
+    return admin.findJobRecord(job.getLogId()).map(this::listShards).orElse(List.of()).stream()
+        .filter(shard -> sinkIds.contains(shard.target().getSinkId()))
+        .toList();
   }
 
   /**
-   * Returns the latest options for each location of an ended sink, because a frozen reader may be
+   * Returns each location of each sink with its latest options, because a frozen reader may be
    * connected to one that an update has left.
    */
-  private static List<TargetRecord> listTargets(
-      ConnectorRegistry connectors, JobRecord job, String sinkId) {
-    Map<List<Set<String>>, TargetRecord> targetsByLocation = new LinkedHashMap<>();
+  private List<Shard> listShards(JobRecord job) {
+    Set<List<Object>> locations = new HashSet<>();
+    List<Shard> shards = new ArrayList<>();
     for (TargetRecord target : job.getTargetsList().reversed()) {
-      if (target.getSinkId().equals(sinkId)) {
-        if (!target.hasLastEpoch()) {
-          return List.of();
-        }
-        targetsByLocation.putIfAbsent(
-            SinkTargets.identifyShardTargets(connectors, job.getSpec(), target.getSpec()), target);
+      SinkSpec spec = target.getSpec();
+      // The result is empty if this machine lacks the plug-in.
+      Optional<Sink> sink = SinkTargets.createSink(connectors, job.getSpec(), spec);
+      if (sink.isPresent()
+          && locations.add(
+              List.of(
+                  target.getSinkId(),
+                  SinkTargets.identifyShardTargets(connectors, job.getSpec(), spec)))) {
+        IntStream.range(0, spec.getShardCount())
+            .forEach(index -> shards.add(new Shard(target, sink.get(), index)));
       }
     }
-    return List.copyOf(targetsByLocation.values());
+    return shards;
   }
 
-  private static void fenceSink(
-      ConnectorRegistry connectors,
-      JobSpec job,
-      TargetRecord target,
-      Consumer<String> warningPrinter) {
-    // The result is empty if this machine lacks the plug-in.
-    Optional<Sink> sink = SinkTargets.createSink(connectors, job, target.getSpec());
-    FormerSink ended =
-        new FormerSink(
-            SinkId.parse(target.getSinkId()),
-            new ConnectorOptions(target.getSpec().getConnector()),
-            FormerSink.Succession.REMOVED);
-    for (int shardIndex = 0;
-        sink.isPresent() && shardIndex < target.getSpec().getShardCount();
-        shardIndex++) {
+  private void requireFences(List<Shard> shards) {
+    List<String> failures = fenceShards(shards);
+    if (!failures.isEmpty()) {
+      throw new CommandException(
+          "the sink is removed, but %s. Before the table is used again, run: epochlog sink fence %s"
+              .formatted(String.join("; ", failures), jobName));
+    }
+  }
+
+  /** Returns a description of each failure. */
+  private static List<String> fenceShards(List<Shard> shards) {
+    List<String> failures = new ArrayList<>();
+    for (Shard shard : shards) {
+      PredecessorSink ended =
+          new PredecessorSink(
+              SinkId.parse(shard.target().getSinkId()),
+              new ConnectorOptions(shard.target().getSpec().getConnector()),
+              ReplacementKind.REMOVED);
       try {
-        sink.get().fenceReaders(ended, shardIndex);
+        shard.sink().fenceReaders(ended, shard.index());
       } catch (SinkException e) {
-        warningPrinter.accept(
-            "Warning: a commit of sink %s that is on its way can still arrive, because this command cannot fence shard %d: %s"
-                .formatted(
-                    target.getSpec().getName(),
-                    shardIndex,
-                    Formats.formatSingleLine(String.valueOf(e.getMessage()))));
+        failures.add(shard.describeFailure(e));
       }
     }
+    return failures;
   }
 }

@@ -73,7 +73,10 @@ public final class JobCommand extends AdminCommand {
               .createGuard(connectors)
               .withStatements(allowsReplay, areRowsMoved)
               .checkSubmission(request);
-          transaction.commitChange(ChangeJobRequest.newBuilder().setSubmitJob(request));
+          transaction.commitChange(
+              ChangeJobRequest.newBuilder()
+                  .setSubmitJob(request)
+                  .setAdoption(ReplayGuard.createAdoption(allowsReplay, areRowsMoved)));
           return "Submitted " + summary;
         });
     printDiskWarning();
@@ -325,6 +328,8 @@ public final class JobCommand extends AdminCommand {
   void dropJob(
       @Parameters(paramLabel = "NAME") String jobName,
       @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard,
+      @Option(names = EndedSinks.ABANDON_OPTION, description = EndedSinks.ABANDON_DESCRIPTION)
+          boolean abandonsTarget,
       @Option(names = DISCARD_RETAINED_OPTION, description = DISCARD_RETAINED_DESCRIPTION)
           boolean discardsRetained,
       @Option(
@@ -343,7 +348,8 @@ public final class JobCommand extends AdminCommand {
                   .build();
           Runnable drop = () -> admin.dropJob(request, createRetentionWait(timeout));
           if (discard) {
-            EndedSinks.fenceAfterRemoval(admin, jobName, _ -> true, drop, this::printNotice);
+            new EndedSinks(admin, loadConnectors(), jobName, this::printNotice)
+                .discardSinks(_ -> true, drop, abandonsTarget);
           } else {
             PendingOutput.dropAfterWriting(admin, jobName, drop);
           }

@@ -80,7 +80,10 @@ record JobUpdater(
               .commitChange(
                   job,
                   parsed.update().getSinksList(),
-                  ChangeJobRequest.newBuilder().setUpdateJob(parsed.update()),
+                  ChangeJobRequest.newBuilder()
+                      .setUpdateJob(parsed.update())
+                      .setAdoption(
+                          ReplayGuard.createAdoption(allowsReplay, /* areRowsMoved= */ false)),
                   transaction::commitChange);
         } catch (RpcException e) {
           if (e.getCode() == ErrorCode.FENCED && parsed.update().getCheckedOffsetsCount() > 0) {

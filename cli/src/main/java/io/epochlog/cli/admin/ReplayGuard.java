@@ -7,18 +7,16 @@ import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.client.ownership.SharingRules.OtherWriter;
 import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkSpec;
-import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.SubmitJobRequest;
+import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -30,7 +28,7 @@ import java.util.stream.IntStream;
 
 /** Refuses, with a {@link CommandException}, a change that would write rows into a table twice. */
 final class ReplayGuard {
-  static final String OPTION = "--allow-replay";
+  static final String OPTION = SharingRules.REPLAY_OPTION;
   static final String DESCRIPTION = "Go ahead even if a table may get rows that it already has.";
   static final String ADVICE =
       "pass " + OPTION + " only if the table does not have those rows, or is to get them again";
@@ -38,14 +36,23 @@ final class ReplayGuard {
   static final String EMPTY_TABLE_ADVICE =
       "If the table was emptied for a reload, set deleted_keys: forget";
 
-  /** A table that a sink shares with a present or former sink of {@code job}. */
-  record SharedTarget(JobRecord job, TargetRecord target, String id) {
+  /**
+   * A table that a sink shares with a present or former sink of {@code job}.
+   *
+   * @param isForeign whether only the table records that job, and not this cluster's catalog
+   */
+  record SharedTarget(JobRecord job, TargetRecord target, String id, boolean isForeign) {
+    SharedTarget(JobRecord job, TargetRecord target, String id) {
+      this(job, target, id, false);
+    }
+
     String getSinkName() {
       return target.getSpec().getName();
     }
   }
 
   private final ConnectorRegistry connectors;
+  private final SharingRules rules;
   private final List<JobRecord> jobs;
   private final Function<String, Optional<JobRecord>> detailFinder;
   private boolean allowsReplay;
@@ -57,6 +64,7 @@ final class ReplayGuard {
       List<JobRecord> jobs,
       Function<String, Optional<JobRecord>> detailFinder) {
     this.connectors = connectors;
+    this.rules = new SharingRules(connectors);
     this.jobs = jobs;
     this.detailFinder = detailFinder;
   }
@@ -70,6 +78,13 @@ final class ReplayGuard {
     guard.allowsReplay = allowsReplay;
     guard.areRowsMoved = areRowsMoved;
     return guard;
+  }
+
+  /** Returns the statements that the options of a command make to the claims of its sinks. */
+  static TableAdoption.Builder createAdoption(boolean allowsReplay, boolean areRowsMoved) {
+    return TableAdoption.newBuilder()
+        .setReplayPermitCount(allowsReplay ? 1 : 0)
+        .setRowsMoved(areRowsMoved);
   }
 
   /** Refuses two sinks of one job file that write the same table. */
@@ -105,7 +120,7 @@ final class ReplayGuard {
           checkEarlierWriters(request, sink, search, isEmpty);
         }
         if (KeyVersions.hasVersions(sink)) {
-          checkDeletedVersions(search, search.findTargets(false), sink, isEmpty);
+          checkDeletedVersions(search.findTargets(false), sink, isEmpty);
         }
       }
     }
@@ -113,7 +128,6 @@ final class ReplayGuard {
 
   private void checkEarlierWriters(
       SubmitJobRequest request, SinkSpec sink, TargetSearch search, Supplier<Boolean> isEmpty) {
-    checkWritersAreKnown(search, sink);
     for (SharedTarget shared : search.findTargets(true)) {
       // A job that was dropped with a backlog may still have a commit in flight.
       boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
@@ -129,6 +143,7 @@ final class ReplayGuard {
         }
       }
     }
+    checkWritersAreKnown(search, sink);
   }
 
   /** An empty table can have deleted versions, and each is only in its key's shard. */
@@ -145,17 +160,15 @@ final class ReplayGuard {
    * @param targets those of other jobs
    */
   private static void checkDeletedVersions(
-      TargetSearch search, List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
+      List<SharedTarget> targets, SinkSpec sink, Supplier<Boolean> isEmpty) {
     if (hasChoice(sink, "forget")) {
       return;
     }
-    // The sink itself asks at an empty table whose last job has deleted every key, if it knows it.
-    Supplier<Boolean> needsChoice =
-        () -> !isEmpty.get() || targets.stream().allMatch(search::mayClaimOmit);
+    // The sink itself asks at an empty table whose last job has deleted every key.
     for (SharedTarget shared : targets) {
       boolean isRunning = !shared.target().hasLastEpoch();
       if (KeyVersions.hasVersions(shared.target().getSpec())
-          && (isRunning || (!hasChoice(sink, "keep") && needsChoice.get()))) {
+          && (isRunning || (!hasChoice(sink, "keep") && !isEmpty.get()))) {
         throw new CommandException(
             "sink %s would not know the versions of the keys that job %s has deleted from %s, and could bring them back at an older version. %s"
                 .formatted(
@@ -169,66 +182,14 @@ final class ReplayGuard {
     }
   }
 
-  /**
-   * A key's shard follows from its split's vnodes, which follow from the submission's split count.
-   */
   private void checkSplitLayout(SharedTarget shared, JobSpec job, long rangeCount, SinkSpec sink) {
-    if (!needsFixedShards(sink)) {
-      return;
+    if (SharingRules.needsFixedShards(sink)) {
+      OtherWriter other = describeWriter(shared);
+      if (hasOtherShardOrder(shared, job, sink)) {
+        throw new CommandException(SharingRules.describeShardOrderConflict(other, job));
+      }
+      refuseConflict(rules.findShardConflict(other, job, rangeCount, sink, areRowsMoved));
     }
-    JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
-    long otherRangeCount = countSplitRanges(other);
-    if (Math.max(rangeCount, otherRangeCount) > 1) {
-      checkSourceType(shared, job, other.getSpec());
-    }
-    checkShardOrder(shared, job, sink);
-    if (!job.hasSource()) {
-      return;
-    }
-    checkInputOrder(shared, job);
-    int vnodeCount = job.getVnodeCount();
-    int otherShardCount = shared.target().getSpec().getShardCount();
-    if (otherRangeCount > 0
-        && (otherRangeCount != rangeCount
-            || other.getSpec().getVnodeCount() != vnodeCount
-            || otherShardCount != sink.getShardCount())) {
-      throw new CommandException(
-          ("job %s (%d splits, %d vnodes, %d shards) would send keys to other shards of %s than"
-                  + " job %s (%d splits at its submission, %d vnodes, %d shards), so updates and"
-                  + " deletes would miss their rows. Submit it with those counts and add further"
-                  + " input with job update, or load the input again into new tables. Pass %s only"
-                  + " if the jobs have no key in common")
-              .formatted(
-                  job.getName(),
-                  rangeCount,
-                  vnodeCount,
-                  sink.getShardCount(),
-                  shared.id(),
-                  other.getSpec().getName(),
-                  otherRangeCount,
-                  other.getSpec().getVnodeCount(),
-                  otherShardCount,
-                  OPTION));
-    }
-    if (rangeCount > 1 && !areRowsMoved && !hasStableKeyPlacement(job)) {
-      throw new CommandException(
-          ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
-                  + " from the index of its split. Use new tables or a sink of one shard. Pass %s"
-                  + " only if the jobs have no key in common, or each key is in the split of the"
-                  + " same index in both")
-              .formatted(
-                  job.getName(),
-                  shared.id(),
-                  shared.job().getSpec().getName(),
-                  ShardLayout.OPTION));
-    }
-  }
-
-  /** {@code partitioned_by_key} says that a key stays in one file, but not which one that is. */
-  private boolean hasStableKeyPlacement(JobSpec job) {
-    return connectors
-        .getSourceFactory(job.getSource().getConnector().getType())
-        .hasStableKeyPlacement();
   }
 
   /**
@@ -238,10 +199,10 @@ final class ReplayGuard {
   private void checkSameVnodes(SharedTarget shared, StoredJob job, SinkSpec sink) {
     JobSpec spec = job.getSpec();
     JobRecord other = detailFinder.apply(shared.job().getLogId()).orElse(shared.job());
-    long rangeCount = Math.max(1, countSplitRanges(job.record()));
+    long rangeCount = Math.max(1, SharingRules.countSplitRanges(job.record()));
     if (other.getSpec().getVnodeCount() != spec.getVnodeCount()
-        || Math.max(1, countSplitRanges(other)) != rangeCount
-        || (rangeCount > 1 && !hasStableKeyPlacement(spec))) {
+        || Math.max(1, SharingRules.countSplitRanges(other)) != rangeCount
+        || (rangeCount > 1 && !rules.hasStableKeyPlacement(spec))) {
       throw new CommandException(
           ("sink %s may look for keys in other shards than those that have the rows of job %s in"
                   + " %s, because that job may have given a key another _vnode. Keep all rows in one"
@@ -251,66 +212,22 @@ final class ReplayGuard {
               .formatted(sink.getName(), other.getSpec().getName(), shared.id(), OPTION));
     }
     if (rangeCount > 1) {
-      checkSourceType(shared, spec, other.getSpec());
-      checkInputOrder(shared, spec);
+      refuseConflict(rules.findSplitConflict(describeWriter(shared), spec));
     }
   }
 
-  /** Equal split counts do not give a key the same split in sources of different types. */
-  private static void checkSourceType(SharedTarget shared, JobSpec job, JobSpec other) {
-    String otherType = other.getSource().getConnector().getType();
-    if (!job.getSource().getConnector().getType().equalsIgnoreCase(otherType)) {
-      throw new CommandException(
-          ("job %s may send keys to other shards of %s than job %s, because a key's shard follows"
-                  + " from its split, and their sources have different types. Use new tables or a"
-                  + " sink of one shard. Pass %s only if the jobs have no key in common, or each key"
-                  + " is in the split of the same index in both")
-              .formatted(job.getName(), shared.id(), other.getName(), OPTION));
-    }
-  }
-
-  private void checkShardOrder(SharedTarget shared, JobSpec job, SinkSpec sink) {
+  private boolean hasOtherShardOrder(SharedTarget shared, JobSpec job, SinkSpec sink) {
     List<Set<String>> shards = SinkTargets.identifyShardTargets(connectors, job, sink);
     List<Set<String>> otherShards =
         SinkTargets.identifyShardTargets(
             connectors, shared.job().getSpec(), shared.target().getSpec());
-    if (shards.size() == otherShards.size()
+    return shards.size() == otherShards.size()
         && IntStream.range(0, shards.size())
             .anyMatch(
                 index ->
                     Collections.disjoint(shards.get(index), otherShards.get(index))
                         && otherShards.stream()
-                            .anyMatch(other -> !Collections.disjoint(shards.get(index), other)))) {
-      throw new CommandException(
-          ("job %s would send keys to other shards of %s than job %s. List the shards in that"
-                  + " job's order. Pass %s only if the jobs have no key in common")
-              .formatted(job.getName(), shared.id(), shared.job().getSpec().getName(), OPTION));
-    }
-  }
-
-  private void checkInputOrder(SharedTarget shared, JobSpec job) {
-    ConnectorOptions options = new ConnectorOptions(job.getSource().getConnector());
-    Optional<String> input =
-        detailFinder
-            .apply(shared.job().getLogId())
-            .map(other -> other.getSpec().getSource().getConnector())
-            .filter(other -> other.getType().equals(options.getType()))
-            .flatMap(
-                other ->
-                    connectors
-                        .getSourceFactory(options.getType())
-                        .findReorderedInput(new ConnectorOptions(other), options));
-    if (input.isPresent()) {
-      throw new CommandException(
-          ("job %s would send keys to other shards of %s than job %s, which has another position"
-                  + " for %s. List the input in that order. Pass %s only if the jobs have no key in common")
-              .formatted(
-                  job.getName(),
-                  shared.id(),
-                  shared.job().getSpec().getName(),
-                  input.get(),
-                  OPTION));
-    }
+                            .anyMatch(other -> !Collections.disjoint(shards.get(index), other)));
   }
 
   /** Returns whether the option {@code deleted_keys} of {@code sink} is {@code value}. */
@@ -321,32 +238,22 @@ final class ReplayGuard {
         .isPresent();
   }
 
-  private static boolean needsFixedShards(SinkSpec sink) {
-    return sink.getShardCount() > 1
-        && sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name());
-  }
-
-  private static long countSplitRanges(JobRecord job) {
-    return job.getSplitsList().stream().map(SplitState::getVnodes).distinct().count();
-  }
-
   /** Refuses only input that the update adds, because the rest was accepted before. */
   void checkUpdate(StoredJob job, ParsedUpdate parsed) {
     List<String> addedIds = parsed.update().getAddedSplitIdsList();
     if (!job.getSpec().hasSource() || (addedIds.isEmpty() && !parsed.update().hasSource())) {
       return;
     }
-    List<String> splitIds = job.getSourceState().getSplitIds();
     for (SinkSpec sink : job.getSinks()) {
       for (SharedTarget shared : createSearch(job.getSpec(), sink).findTargets(true)) {
         if (!belongsTo(shared, job)) {
-          checkInput(shared, parsed.job(), addedIds);
-          if (!addedIds.isEmpty() && needsFixedShards(sink)) {
-            checkInputOrder(shared, parsed.job());
-          }
-          if (parsed.update().hasSource()
-              && findReplayedInput(shared, job.getSpec(), splitIds).isEmpty()) {
-            checkInput(shared, parsed.job(), splitIds);
+          OtherWriter other = describeWriter(shared);
+          refuseReplay(
+              shared,
+              parsed.job(),
+              rules.findAddedReplay(other, job.record(), parsed.job(), addedIds));
+          if (!addedIds.isEmpty() && SharingRules.needsFixedShards(sink)) {
+            refuseConflict(rules.findReorderedInput(other, parsed.job()));
           }
         }
       }
@@ -377,8 +284,8 @@ final class ReplayGuard {
       targets.removeIf(
           shared -> shared.target().toBuilder().clearTableIds().build().equals(continued));
       if (!allowsReplay
-          && needsFixedShards(sink)
-          && !needsFixedShards(predecessor.get().getSpec())) {
+          && SharingRules.needsFixedShards(sink)
+          && !SharingRules.needsFixedShards(predecessor.get().getSpec())) {
         (areRowsMoved ? previous.findTargets(false) : targets)
             .stream()
                 .filter(shared -> !belongsTo(shared, job))
@@ -390,7 +297,10 @@ final class ReplayGuard {
       }
     }
     if (!allowsReplay) {
-      if (!keepsName && predecessor.filter(old -> search.hasProgress(old.getSinkId())).isEmpty()) {
+      // A sink that continues in a copy of its table finds its own rows there.
+      if (!keepsName
+          && predecessor.filter(old -> search.hasStoreWriter(old.getSinkId())).isEmpty()
+          && targets.stream().noneMatch(shared -> belongsTo(shared, job))) {
         checkWritersAreKnown(search, sink);
       }
       targets.forEach(shared -> checkSharedTarget(shared, job, sink));
@@ -402,7 +312,6 @@ final class ReplayGuard {
     }
     if (KeyVersions.hasVersions(sink) && !(keepsName && needsOwnProgress)) {
       checkDeletedVersions(
-          search,
           search.findTargets(false).stream()
               .filter(shared -> !belongsTo(shared, job) && targets.contains(shared))
               .toList(),
@@ -417,7 +326,7 @@ final class ReplayGuard {
   private void checkSharedTarget(SharedTarget shared, StoredJob job, SinkSpec sink) {
     if (!belongsTo(shared, job)) {
       checkInput(shared, job.getSpec(), job.getSourceState().getSplitIds());
-      checkSplitLayout(shared, job.getSpec(), countSplitRanges(job.record()), sink);
+      checkSplitLayout(shared, job.getSpec(), SharingRules.countSplitRanges(job.record()), sink);
     } else if (!shared.target().hasLastEpoch()) {
       throw new CommandException(
           ("sink %1$s already writes %2$s, so sink %3$s would write rows twice. If the table was"
@@ -459,18 +368,27 @@ final class ReplayGuard {
   }
 
   private static void checkWritersAreKnown(TargetSearch search, SinkSpec sink) {
-    if (search.hasUnknownWriter()) {
-      throw new CommandException(
-          ("the table of sink %s has rows that may be from a log, but this cluster does not know their input:"
-                  + " the table was copied, or its database was written by another cluster or by a job"
-                  + " that is no longer recorded. The sink might write those rows again. Choose"
-                  + " another table. Otherwise %s")
-              .formatted(sink.getName(), ADVICE));
+    refuseConflict(
+        search
+            .findUnrecordedRows()
+            .map(
+                evidence ->
+                    ("the table of sink %s %s. Its rows may be from a log, but this cluster does not know their input,"
+                            + " and the sink might write them again. Choose another table. Otherwise %s")
+                        .formatted(sink.getName(), evidence, ADVICE)));
+  }
+
+  private static void refuseConflict(Optional<String> conflict) {
+    if (conflict.isPresent()) {
+      throw new CommandException(conflict.get());
     }
   }
 
   private void checkInput(SharedTarget shared, JobSpec job, List<String> splitIds) {
-    Optional<String> input = findReplayedInput(shared, job, splitIds);
+    refuseReplay(shared, job, rules.findReplayedInput(describeWriter(shared), job, splitIds));
+  }
+
+  private static void refuseReplay(SharedTarget shared, JobSpec job, Optional<String> input) {
     if (input.isPresent()) {
       throw new CommandException(
           ("job %s would replay %s into %s, which sink %s of %s %s has filled from that input."
@@ -481,44 +399,29 @@ final class ReplayGuard {
                   input.get(),
                   shared.id(),
                   shared.getSinkName(),
-                  shared.job().getDropped() ? "the dropped job" : "job",
+                  shared.job().getDropped() && !shared.isForeign() ? "the dropped job" : "job",
                   shared.job().getSpec().getName(),
                   ADVICE));
     }
   }
 
-  private Optional<String> findReplayedInput(
-      SharedTarget shared, JobSpec job, List<String> splitIds) {
-    if (!job.hasSource()) {
-      // An engine cannot restore its state into a new log, so it starts its input again.
-      boolean followsDroppedEngine =
-          shared.job().getDropped() && !shared.job().getSpec().hasSource();
-      return followsDroppedEngine
-          ? Optional.of("whatever input its engine reads again")
-          : Optional.empty();
-    }
-    ConnectorOptions options = new ConnectorOptions(job.getSource().getConnector());
-    String otherType = shared.job().getSpec().getSource().getConnector().getType();
-    if (splitIds.isEmpty() || !otherType.equals(options.getType())) {
-      return Optional.empty();
-    }
-    Optional<JobRecord> detail = detailFinder.apply(shared.job().getLogId());
-    if (detail.isEmpty()) {
-      return Optional.empty();
-    }
-    SourceState other = new StoredJob(detail.get()).getSourceState();
-    boolean active = other.active() && !shared.target().hasLastEpoch();
-    try {
-      return connectors
-          .getSourceFactory(options.getType())
-          .findReplayedInput(
-              new SourceState(
-                  other.options(), other.splits(), active, other.schema(), other.drained()),
-              options,
-              splitIds);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private OtherWriter describeWriter(SharedTarget shared) {
+    // A job that was dropped without rows since the catalog was read has no input.
+    JobRecord detail =
+        shared.isForeign()
+            ? shared.job()
+            : detailFinder
+                .apply(shared.job().getLogId())
+                .orElseGet(
+                    () ->
+                        shared.job().toBuilder()
+                            .setSpec(shared.job().getSpec().toBuilder().clearSource())
+                            .build());
+    return new OtherWriter(
+        detail,
+        shared.isForeign() || !shared.target().hasLastEpoch(),
+        shared.target().getSpec().getShardCount(),
+        shared.id());
   }
 
   private static List<SinkSpec> getSinks(SubmitJobRequest request) {

@@ -7,6 +7,7 @@ import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.util.Collections;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 
 /** Compares the tables to which a new sink of {@code job} sends each vnode with those of others. */
 record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec sink) {
-  static final String OPTION = "--rows-moved";
+  static final String OPTION = SharingRules.ROWS_MOVED_OPTION;
   static final String DESCRIPTION =
       "State that the rows of a keyed table are already in the shards of the new sink.";
 

@@ -10,6 +10,7 @@ import io.epochlog.cli.jobfile.SinkTargets;
 import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
@@ -18,6 +19,8 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkStart;
+import io.epochlog.rpc.proto.TableAdoption;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -93,6 +96,23 @@ record SinkChanger(
     return JobProgress.selectSink(job, sinkName).getBacklogRows() == 0 && !job.getPausePending();
   }
 
+  /** Adds {@code adoption} to the statements of a sink, and keeps its options. */
+  static void adoptTable(
+      AdminClient admin, String jobName, String sinkName, TableAdoption adoption) {
+    if (!admin.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+      throw new CommandException(FeatureLevel.V0_4.describeRequirement("sink adopt"));
+    }
+    CatalogTransaction.runTransaction(
+        admin,
+        transaction -> {
+          UpdateSinkRequest.Builder update = SinkCommand.createUpdate(jobName, sinkName);
+          transaction.getJob(jobName).findSink(sinkName).ifPresent(update::setSpec);
+          transaction.commitChange(
+              ChangeJobRequest.newBuilder().setUpdateSink(update).setAdoption(adoption));
+          return sinkName;
+        });
+  }
+
   String updateSink(AdminClient admin) {
     return changeSink(
         admin,
@@ -116,7 +136,10 @@ record SinkChanger(
         transaction -> {
           StoredJob job = transaction.getJob(jobName);
           NewSink sink = new JobFileParser(connectors).parseSinkFile(file, job);
-          ChangeJobRequest.Builder change = changeCreator.apply(job, sink);
+          ChangeJobRequest.Builder change =
+              changeCreator
+                  .apply(job, sink)
+                  .setAdoption(ReplayGuard.createAdoption(allowsReplay, areRowsMoved));
           Optional<SharedTarget> written =
               transaction
                   .createGuard(connectors)

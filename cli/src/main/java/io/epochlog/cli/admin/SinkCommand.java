@@ -1,5 +1,6 @@
 package io.epochlog.cli.admin;
 
+import com.google.common.base.Strings;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Limits;
 import io.epochlog.client.admin.AdminClient;
@@ -10,6 +11,7 @@ import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkStart;
+import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -182,6 +184,8 @@ public final class SinkCommand extends AdminCommand {
       @Parameters(paramLabel = "JOB") String jobName,
       @Parameters(paramLabel = "SINK") String sinkName,
       @Option(names = DISCARD_OPTION, description = DISCARD_DESCRIPTION) boolean discard,
+      @Option(names = EndedSinks.ABANDON_OPTION, description = EndedSinks.ABANDON_DESCRIPTION)
+          boolean abandonsTarget,
       @Option(names = DISCARD_RETAINED_OPTION, description = DISCARD_RETAINED_DESCRIPTION)
           boolean discardsRetained,
       @Option(
@@ -198,14 +202,68 @@ public final class SinkCommand extends AdminCommand {
             .setDiscardRetained(discardsRetained)
             .build();
     removeFromCluster(
-        admin ->
-            EndedSinks.fenceAfterRemoval(
-                admin,
-                jobName,
-                sinkName::equals,
-                () -> admin.removeSink(request, createRetentionWait(timeout)),
-                this::printNotice),
+        admin -> {
+          EndedSinks sinks = new EndedSinks(admin, loadConnectors(), jobName, this::printNotice);
+          Runnable removal = () -> admin.removeSink(request, createRetentionWait(timeout));
+          if (discard) {
+            sinks.discardSinks(sinkName::equals, removal, abandonsTarget);
+          } else {
+            sinks.removeSinks(sinkName::equals, removal);
+          }
+        },
         "Removed sink " + sinkName + ".");
+  }
+
+  @Command(
+      name = "fence",
+      description =
+          "Make the targets of a job's removed sinks, or of a dropped job, refuse their commits.")
+  void fenceSinks(@Parameters(paramLabel = "JOB") String jobName) {
+    changeCluster(
+        admin ->
+            new EndedSinks(admin, loadConnectors(), jobName, this::printNotice).fenceEndedSinks(),
+        "Fenced the ended sinks of job " + jobName + ".");
+  }
+
+  @Command(
+      name = "adopt",
+      description = {
+        "Let a sink write a table at whose other writers or key table it has stopped.",
+        "The sink's error names the options that apply. Each applies once."
+      })
+  void adoptTable(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
+          boolean allowsReplay,
+      @Option(names = ShardLayout.OPTION, description = ShardLayout.DESCRIPTION)
+          boolean areRowsMoved,
+      @Option(
+              names = "--key-table",
+              paramLabel = "TABLE",
+              description = "Continue with the deleted keys of this table epochlog_keys_*.")
+          @Nullable String keyTable,
+      @Option(
+              names = "--forget-deleted-keys",
+              description =
+                  "Continue with an empty key table, so that only the versions in the table count.")
+          boolean forgetsDeletedKeys) {
+    boolean hasChoice = keyTable != null || forgetsDeletedKeys;
+    if (keyTable != null && (forgetsDeletedKeys || keyTable.isBlank())) {
+      throw new CommandException(
+          "pass either --key-table with the name of a table, or --forget-deleted-keys");
+    }
+    if (!allowsReplay && !areRowsMoved && !hasChoice) {
+      throw new CommandException(
+          "pass the option that the sink's error names: --allow-replay, --rows-moved, --key-table or --forget-deleted-keys");
+    }
+    TableAdoption.Builder adoption =
+        ReplayGuard.createAdoption(allowsReplay, areRowsMoved)
+            .setKeyTableChoiceCount(hasChoice ? 1 : 0)
+            .setKeyTable(Strings.nullToEmpty(keyTable));
+    changeCluster(
+        admin -> SinkChanger.adoptTable(admin, jobName, sinkName, adoption.build()),
+        "Sink %s claims its table again.".formatted(sinkName));
   }
 
   @Command(name = "wait", description = "Wait until a sink has committed an epoch.")

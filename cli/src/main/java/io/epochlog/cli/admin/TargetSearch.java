@@ -1,5 +1,6 @@
 package io.epochlog.cli.admin;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.cli.admin.ReplayGuard.SharedTarget;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.jobfile.SinkTargets;
@@ -8,8 +9,9 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
+import io.epochlog.client.ownership.RecordingSink;
+import io.epochlog.client.ownership.RecordingSink.RecordedWriters;
 import io.epochlog.core.id.SinkId;
-import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -39,25 +41,23 @@ final class TargetSearch {
   /** Tables with another name, which may have been renamed. Their ids are empty. */
   private final List<SharedTarget> otherName = new ArrayList<>();
 
-  /** The ended sinks of all jobs. Their ids are empty. */
-  private final List<SharedTarget> ended = new ArrayList<>();
+  private final List<JobRecord> jobs;
 
   private final Set<SinkId> knownSinkIds = new HashSet<>();
 
-  private @Nullable TargetHistory history;
+  private @Nullable RecordedWriters writers;
   private Optional<String> readFailure = Optional.empty();
 
   TargetSearch(ConnectorRegistry connectors, List<JobRecord> jobs, JobSpec job, SinkSpec spec) {
     this.connectors = connectors;
+    this.jobs = jobs;
     sink = SinkTargets.createSink(connectors, job, spec);
     tableName = sink.flatMap(Sink::getTableName);
     Set<String> ids = SinkTargets.identifyTargets(connectors, job, spec);
     for (JobRecord other : jobs) {
       for (TargetRecord target : other.getTargetsList()) {
         knownSinkIds.add(SinkId.parse(target.getSinkId()));
-        if (target.hasLastEpoch()) {
-          ended.add(new SharedTarget(other, target, ""));
-        }
+
         boolean hasEndedWithoutRows = target.hasLastEpoch() && target.getLastEpoch() == 0;
         if (!hasEndedWithoutRows
             && target
@@ -93,10 +93,8 @@ final class TargetSearch {
   List<SharedTarget> findTargets(boolean includesPossibleCopies) {
     List<SharedTarget> targets = new ArrayList<>(sameLocation);
     for (SharedTarget other : sameName) {
-      if (hasProgress(other.target().getSinkId())) {
-        targets.add(describeCopy(other, "found at the new location with that sink's progress"));
-      } else if (hasSameId(other)) {
-        targets.add(describeCopy(other, "in another schema or at another address"));
+      if (hasWriter(other.target().getSinkId())) {
+        targets.add(describeCopy(other, "in another schema, at another address, or a copy"));
       } else if (isAboutToWrite(other)) {
         targets.add(describeCopy(other, "through another search path or address"));
       } else if (readFailure.isPresent() && includesPossibleCopies) {
@@ -108,7 +106,7 @@ final class TargetSearch {
       }
     }
     for (SharedTarget other : otherName) {
-      if (hasSameId(other)) {
+      if (hasWriter(other.target().getSinkId())) {
         targets.add(
             new SharedTarget(
                 other.job(),
@@ -116,21 +114,21 @@ final class TargetSearch {
                 "table %s (under its former name)".formatted(tableName.orElse(""))));
       }
     }
+    for (JobRecord job : fetchWriters().foreignJobs()) {
+      targets.add(
+          new SharedTarget(
+              job,
+              job.getTargets(0),
+              "table %s (by its own record of a job that this cluster does not know)"
+                  .formatted(tableName.orElse("")),
+              /* isForeign= */ true));
+    }
     return targets;
   }
 
-  /**
-   * Returns whether the table has rows of a log, although no sink of the catalog has written it.
-   * Rows without a log position count if the store has the progress of an unknown sink.
-   */
-  boolean hasUnknownWriter() {
-    if (!sameLocation.isEmpty()) {
-      return false;
-    }
-    TargetHistory found = fetchHistory();
-    return (found.hasLoggedRows()
-            || (found.mayHaveLoggedRows() && !knownSinkIds.containsAll(found.committedSinkIds())))
-        && findTargets(false).isEmpty();
+  /** Says why the table may have rows of a log whose input is not known. */
+  Optional<String> findUnrecordedRows() {
+    return fetchWriters().unrecordedRows();
   }
 
   /** A present sink that has not committed yet has left no evidence in the store. */
@@ -138,55 +136,18 @@ final class TargetSearch {
     TargetRecord target = other.target();
     return !target.hasLastEpoch()
         && readFailure.isEmpty()
-        && (target.getTableIdsCount() == 0
-            || !Collections.disjoint(target.getTableIdsList(), fetchHistory().tableIds()))
+        && target.getTableIdsCount() == 0
         && SinkTargets.createSink(connectors, other.job().getSpec(), target.getSpec())
             .flatMap(otherSink -> SinkTargets.findResolvedTarget(sink.orElseThrow(), otherSink))
             .isPresent();
   }
 
-  /** Servers from one image share their ids, so the id of an empty table is no evidence. */
-  private boolean hasSameId(SharedTarget other) {
-    TargetRecord target = other.target();
-    return target.getTableIdsCount() > 0
-        && !Collections.disjoint(target.getTableIdsList(), fetchHistory().tableIds())
-        && (hasProgress(target.getSinkId())
-            || ((fetchHistory().hasLoggedRows() || fetchHistory().mayHaveLoggedRows())
-                && !isElsewhere(other)));
+  boolean hasStoreWriter(String sinkId) {
+    return fetchWriters().storeSinkIds().contains(SinkId.parse(sinkId));
   }
 
-  /**
-   * Databases from one template share their ids too. Then the other sink's options still lead to a
-   * table with its id, and that is not this sink's.
-   */
-  private boolean isElsewhere(SharedTarget other) {
-    Optional<Sink> otherSink =
-        SinkTargets.createSink(connectors, other.job().getSpec(), other.target().getSpec());
-    try {
-      return otherSink.isPresent()
-          && !Collections.disjoint(
-              other.target().getTableIdsList(), otherSink.get().inspectTarget(List.of()).tableIds())
-          && Collections.disjoint(
-              sink.orElseThrow().resolveTargets(), otherSink.get().resolveTargets());
-    } catch (SinkException _) {
-      return false;
-    }
-  }
-
-  /** Returns whether so many sinks have ended since {@code former} that a claim may omit it. */
-  boolean mayClaimOmit(SharedTarget former) {
-    return ended.stream()
-            .filter(other -> other.target().getEndVersion() >= former.target().getEndVersion())
-            .filter(
-                other ->
-                    KeyVersions.hasVersions(other.target().getSpec())
-                        || hasSameName(other.job().getSpec(), other.target().getSpec()))
-            .count()
-        > KeyVersions.MAX_FORMER_SINK_COUNT;
-  }
-
-  boolean hasProgress(String sinkId) {
-    return fetchHistory().committedSinkIds().contains(SinkId.parse(sinkId));
+  private boolean hasWriter(String sinkId) {
+    return fetchWriters().sinkIds().contains(SinkId.parse(sinkId));
   }
 
   /** Options that the connector no longer accepts are compared by their option {@code table}. */
@@ -210,21 +171,53 @@ final class TargetSearch {
         other.job(), other.target(), "table %s (%s)".formatted(other.id(), evidence));
   }
 
-  private TargetHistory fetchHistory() {
-    if (history == null) {
-      history = new TargetHistory(Set.of(), false);
-      List<ConnectorOptions> otherSinks =
-          sameName.stream()
-              .map(other -> new ConnectorOptions(other.target().getSpec().getConnector()))
-              .toList();
+  private RecordedWriters fetchWriters() {
+    if (writers == null) {
+      writers = new RecordedWriters(Set.of(), Set.of(), List.of(), Optional.empty());
       try {
         if (sink.isPresent()) {
-          history = sink.get().inspectTarget(otherSinks);
+          writers =
+              sink.get() instanceof RecordingSink recording
+                  ? recording.readWriters(jobs)
+                  : deriveWriters(sink.get());
         }
       } catch (SinkException e) {
         readFailure = Optional.of(Formats.formatSingleLine(String.valueOf(e.getMessage())));
       }
     }
-    return history;
+    return writers;
+  }
+
+  /** Derives the writers of a target without records from its progress and its table ids. */
+  private RecordedWriters deriveWriters(Sink inspected) throws SinkException {
+    TargetHistory history =
+        inspected.inspectTarget(
+            sameName.stream()
+                .map(other -> new ConnectorOptions(other.target().getSpec().getConnector()))
+                .toList());
+    Set<SinkId> sinkIds = new HashSet<>();
+    for (SharedTarget other : Iterables.concat(sameLocation, sameName, otherName)) {
+      SinkId id = SinkId.parse(other.target().getSinkId());
+      boolean hasProgress = history.committedSinkIds().contains(id);
+      if (Collections.disjoint(other.target().getTableIdsList(), history.tableIds())
+          ? hasProgress && !other.id().isEmpty()
+          : hasProgress || history.hasLoggedRows() || history.mayHaveLoggedRows()) {
+        sinkIds.add(id);
+      }
+    }
+    boolean hasUnknownRows =
+        sameLocation.isEmpty()
+            && sinkIds.isEmpty()
+            && (history.hasLoggedRows()
+                || (history.mayHaveLoggedRows()
+                    && !knownSinkIds.containsAll(history.committedSinkIds())));
+    return new RecordedWriters(
+        sinkIds,
+        history.committedSinkIds(),
+        List.of(),
+        hasUnknownRows
+            ? Optional.of(
+                "was copied, or written by another cluster or by a job that is no longer recorded")
+            : Optional.empty());
   }
 }

@@ -217,44 +217,6 @@ class ReplayGuardTest {
     guard.checkSubmission(second.build());
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {15, 16})
-  void demandsAChoiceForAnEmptyTableOnlyIfTheClaimMayOmitItsLastSink(int laterSinkCount) {
-    ConnectorOptions options =
-        new ConnectorOptions(SHARDED_SINK.getConnector())
-            .withOption("table", "empty")
-            .withOption("version_column", "version");
-    SinkSpec sink = SHARDED_SINK.toBuilder().setConnector(options.toSpec()).build();
-    JobRecord.Builder first =
-        JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true).setDrained(true);
-    for (int index = 0; index <= laterSinkCount; index++) {
-      first
-          .addTargetsBuilder()
-          .setSinkId(UUID.randomUUID().toString())
-          .setSpec(
-              index == 0
-                  ? sink
-                  : sink.toBuilder()
-                      .setConnector(options.withOption("url", "other").toSpec())
-                      .build())
-          .setLastEpoch(1)
-          .setEndVersion(index);
-    }
-    ReplayGuard guard = new ReplayGuard(CONNECTORS, List.of(first.build()), _ -> Optional.empty());
-    SubmitJobRequest second =
-        SubmitJobRequest.newBuilder()
-            .setJob(createJob("second"))
-            .addSinks(NewSink.newBuilder().setSpec(sink))
-            .build();
-
-    if (laterSinkCount == 15) {
-      guard.checkSubmission(second);
-    } else {
-      assertThatThrownBy(() -> guard.checkSubmission(second))
-          .hasMessageContaining("deleted_keys: keep");
-    }
-  }
-
   private static JobSpec createJob(String name) {
     JobSpec.Builder job = JobSpec.newBuilder().setName(name).setVnodeCount(VNODE_COUNT);
     job.getSchemaBuilder().addColumns(ColumnMessage.newBuilder().setName("id").setType("int64"));

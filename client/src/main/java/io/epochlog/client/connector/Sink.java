@@ -113,8 +113,8 @@ public interface Sink {
   default void checkAccess(int shardIndex) throws SinkException {}
 
   /**
-   * Returns whether a claim continues from the progress of {@link FormerSink.Succession#INHERITED}
-   * sinks. A replacement in the same tables then keeps the retained rows, and need not wait.
+   * Returns whether a claim continues from the progress of {@link ReplacementKind#INHERITED} sinks.
+   * A replacement in the same tables then keeps the retained rows, and need not wait.
    */
   default boolean canInheritProgress() {
     return false;
@@ -127,10 +127,18 @@ public interface Sink {
   default void prepareForRestore(int shardIndex) throws SinkException {}
 
   /**
+   * Returns whether the sink implements {@link #fenceReaders}. The command line then calls {@link
+   * #checkAccess} before it discards the sink's undelivered rows.
+   */
+  default boolean canFenceReaders() {
+    return false;
+  }
+
+  /**
    * Makes a shard refuse every later commit of {@code ended}, a removed sink with the options of
    * this one. The command line calls it after the removal.
    */
-  default void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {}
+  default void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {}
 
   /** Creates an unopened connection, without I/O. {@link SinkConnection#claimVnodes} opens it. */
   SinkConnection createConnection(SinkClaim claim);

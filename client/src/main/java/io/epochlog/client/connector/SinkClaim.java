@@ -5,14 +5,13 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.KeyVersions;
 import java.util.List;
 import java.util.Optional;
 
 /**
  * The vnodes of one shard that a reader of {@code generation} owns.
  *
- * @param formerSinks the sinks that this one has replaced, newest first, and then removed ones
+ * @param predecessors the sinks that this one has replaced, newest first, and then removed ones
  * @param addedColumnCount how many of the schema's last columns are known to have been added to the
  *     running job
  * @param wasRewound whether an administrator has rewound the sink, so that a restore may have left
@@ -25,13 +24,14 @@ public record SinkClaim(
     Generation generation,
     int shardIndex,
     VnodeRange vnodes,
-    List<FormerSink> formerSinks,
+    List<PredecessorSink> predecessors,
     int addedColumnCount,
     boolean wasRewound,
     Optional<OwnershipContext> ownershipContext) {
-  /** Returns whether {@link #formerSinks} is so long that earlier ones may have been left out. */
-  public boolean mayOmitFormerSinks() {
-    return formerSinks.size() >= KeyVersions.MAX_FORMER_SINK_COUNT;
+  /** Returns whether the sink has replaced {@code otherId}, directly or through other sinks. */
+  public boolean hasReplaced(SinkId otherId) {
+    return predecessors.stream()
+        .anyMatch(other -> other.sinkId().equals(otherId) && other.kind().isReplaced());
   }
 
   /** Creates the claim of a sink that follows no other. */
@@ -45,8 +45,8 @@ public record SinkClaim(
       Generation generation,
       int shardIndex,
       VnodeRange vnodes,
-      List<FormerSink> formerSinks) {
-    this(sinkId, generation, shardIndex, vnodes, formerSinks, 0, false);
+      List<PredecessorSink> predecessors) {
+    this(sinkId, generation, shardIndex, vnodes, predecessors, 0, false);
   }
 
   /** Creates a claim without an {@link OwnershipContext}, in a log that has the id of its sink. */
@@ -55,7 +55,7 @@ public record SinkClaim(
       Generation generation,
       int shardIndex,
       VnodeRange vnodes,
-      List<FormerSink> formerSinks,
+      List<PredecessorSink> predecessors,
       int addedColumnCount,
       boolean wasRewound) {
     this(
@@ -64,7 +64,7 @@ public record SinkClaim(
         generation,
         shardIndex,
         vnodes,
-        formerSinks,
+        predecessors,
         addedColumnCount,
         wasRewound,
         Optional.empty());

@@ -17,12 +17,16 @@ public interface RecordingSink extends Sink {
    * What the target records about this sink's table.
    *
    * @param sinkIds the sinks whose rows the table may have, or is going to get
+   * @param storeSinkIds the sinks of any table in the same stores
    * @param foreignJobs the jobs of those sinks that have committed rows and are not in the catalog,
    *     in detail and each with one target
    * @param unrecordedRows says why the table may have rows of a log whose input is not recorded
    */
   record RecordedWriters(
-      Set<SinkId> sinkIds, List<JobRecord> foreignJobs, Optional<String> unrecordedRows) {}
+      Set<SinkId> sinkIds,
+      Set<SinkId> storeSinkIds,
+      List<JobRecord> foreignJobs,
+      Optional<String> unrecordedRows) {}
 
   /**
    * Reads the record within a few seconds, and changes nothing.

@@ -6,7 +6,6 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
 import io.epochlog.system.TestCluster.CommandResult;
-import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -219,8 +218,7 @@ class ReplayGuardIT extends WarehouseFixture {
         url,
         "UPDATE epochlog_progress SET sink_id = '%s' WHERE sink_id = '%s'"
             .formatted(new UUID(1, 1), firstSinkId));
-    CommandResult result = cluster.tryCommand("job", "submit", replay);
-    ExpectedFailure.assertFailsWith("Submitted job", () -> assertThat(result.output()).isEmpty());
+    assertThat(runRefusedCommand("job", "submit", replay)).contains("--allow-replay");
   }
 
   @Test

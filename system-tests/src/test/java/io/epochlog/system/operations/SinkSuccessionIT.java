@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.system.TestCluster.CommandResult;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,9 +11,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -122,21 +119,37 @@ class SinkSuccessionIT extends WarehouseFixture {
       postgres.executeSql(
           "ALTER DATABASE %s ALLOW_CONNECTIONS %b".formatted(database, isTargetReachable));
       CommandResult drop = cluster.tryCommand("job", "drop", "events", "--discard-undelivered");
-      assertThat(drop.exitCode()).isZero();
-      assertThat(drop.errors().contains("can still arrive"))
-          .as(drop.errors())
-          .isEqualTo(!isTargetReachable);
       postgres.executeSql("ALTER DATABASE %s ALLOW_CONNECTIONS true".formatted(database));
+      assertThat(drop.exitCode()).as(drop.errors()).isEqualTo(isTargetReachable ? 0 : 1);
+      if (!isTargetReachable) {
+        assertThat(drop.errors()).contains("nothing was removed", "--abandon-target");
+        assertThat(cluster.getJob().getSinks(0).getState()).isNotEqualTo("paused");
+        cluster.runCommand("job", "drop", "events", "--discard-undelivered");
+      }
     }
-    executeSql(url, "BEGIN; LOCK TABLE events; COMMIT");
 
-    List<String> rows = readRows(url, "events");
-    Executable check = () -> assertThat(rows).as("rows committed after the drop").isEmpty();
-    if (isTargetReachable) {
-      check.execute();
-    } else {
-      ExpectedFailure.assertFailsWith("rows committed after the drop", check);
+    executeSql(url, "BEGIN; LOCK TABLE events; COMMIT");
+    assertThat(readRows(url, "events")).as("rows committed after the drop").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void discardsAnUnreachableSinkWithoutACommitInFlight(boolean isServerRunning) throws Exception {
+    startJob(formatWarehouse());
+    postgres.executeSql("ALTER DATABASE %s ALLOW_CONNECTIONS false".formatted(database));
+    if (!isServerRunning) {
+      postgres.stopImmediately();
     }
+
+    CommandResult drop = cluster.tryCommand("job", "drop", "events", "--discard-undelivered");
+
+    if (!isServerRunning) {
+      postgres.start();
+    }
+    assertThat(drop.errors()).isEmpty();
+    assertThat(runRefusedCommand("sink", "fence", "events")).contains("cannot fence shard 0");
+    postgres.executeSql("ALTER DATABASE %s ALLOW_CONNECTIONS true".formatted(database));
+    cluster.runCommand("sink", "fence", "events");
   }
 
   @Test

@@ -5,11 +5,11 @@ import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.CoordinatedConnection;
-import io.epochlog.client.connector.FormerSink;
-import io.epochlog.client.connector.FormerSink.Succession;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -151,7 +151,7 @@ final class TaskSink {
             generation,
             sinkTask.assignment().getShardIndex(),
             sinkTask.vnodes(),
-            listFormerSinks(),
+            listPredecessors(),
             job.getInitialColumnCount() == 0
                 ? 0
                 : job.getSchema().getColumnsCount() - job.getInitialColumnCount(),
@@ -192,26 +192,26 @@ final class TaskSink {
     getSink().prepareForRestore(sinkTask.assignment().getShardIndex());
   }
 
-  private static Succession findSuccession(FormerSinkMessage former) {
+  private static ReplacementKind findReplacementKind(FormerSinkMessage former) {
     if (former.getReplaced()) {
-      return former.getProgressInherited() ? Succession.INHERITED : Succession.REPLACED;
+      return former.getProgressInherited() ? ReplacementKind.INHERITED : ReplacementKind.REPLACED;
     }
     if (former.getOtherSchema()) {
-      return Succession.OTHER_SCHEMA;
+      return ReplacementKind.OTHER_SCHEMA;
     }
-    return former.getOtherJob() ? Succession.OTHER_JOB : Succession.REMOVED;
+    return former.getOtherJob() ? ReplacementKind.OTHER_JOB : ReplacementKind.REMOVED;
   }
 
-  private List<FormerSink> listFormerSinks() {
+  private List<PredecessorSink> listPredecessors() {
     String type = sinkTask.assignment().getSink().getConnector().getType();
     return sinkTask.assignment().getFormerSinksList().stream()
         .filter(former -> former.getConnector().getType().equalsIgnoreCase(type))
         .map(
             former ->
-                new FormerSink(
+                new PredecessorSink(
                     SinkId.parse(former.getSinkId()),
                     new ConnectorOptions(former.getConnector()),
-                    findSuccession(former),
+                    findReplacementKind(former),
                     former.getTableIdsList()))
         .toList();
   }

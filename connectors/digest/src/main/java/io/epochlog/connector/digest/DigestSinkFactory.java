@@ -3,6 +3,7 @@ package io.epochlog.connector.digest;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -78,6 +79,16 @@ public final class DigestSinkFactory implements SinkFactory {
     @Override
     public void checkTarget(int shardIndex) throws SinkException {
       store.checkTarget(shardIndex);
+    }
+
+    @Override
+    public boolean canFenceReaders() {
+      return true;
+    }
+
+    @Override
+    public void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {
+      store.fenceReaders(ended, shardIndex);
     }
 
     @Override

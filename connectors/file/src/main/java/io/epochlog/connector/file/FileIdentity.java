@@ -49,6 +49,10 @@ final class FileIdentity {
       if (knownByPath.containsKey(Locations.resolvePath(file))) {
         return Optional.of("file " + file);
       }
+      // The worker of a sink may lack a file that the job has read.
+      if (Files.notExists(file)) {
+        continue;
+      }
       long sizeBytes = Files.size(file);
       Map<Prefix, Optional<Integer>> fingerprints = new HashMap<>();
       for (KnownFile known : comparesAll ? knownBySize.values() : knownBySize.get(sizeBytes)) {

@@ -100,7 +100,7 @@ final class IcebergConnection implements CoordinatedConnection {
     if (isCommittingSinkTask()) {
       callCatalog(
           () -> {
-            getCommitter().fenceFormerSinks(claim.formerSinks());
+            getCommitter().fencePredecessors(claim.predecessors());
             return true;
           });
       return CoordinatedConnection.super.claimVnodes(initial);

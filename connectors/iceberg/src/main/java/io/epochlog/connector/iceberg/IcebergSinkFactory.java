@@ -3,8 +3,8 @@ package io.epochlog.connector.iceberg;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.CoordinatedSink;
-import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
@@ -67,7 +67,12 @@ public final class IcebergSinkFactory implements SinkFactory {
     }
 
     @Override
-    public void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {
+    public boolean canFenceReaders() {
+      return true;
+    }
+
+    @Override
+    public void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {
       new TableInspector(options).fenceSink(ended.sinkId());
     }
 

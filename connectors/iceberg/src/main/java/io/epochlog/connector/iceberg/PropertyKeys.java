@@ -1,6 +1,7 @@
 package io.epochlog.connector.iceberg;
 
-import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.core.id.SinkId;
 import org.apache.iceberg.TableMetadata;
@@ -45,9 +46,9 @@ record PropertyKeys(
    */
   static PropertyKeys createKeys(SinkClaim claim) {
     SinkId progressId =
-        claim.formerSinks().reversed().stream()
-            .filter(former -> former.succession() == FormerSink.Succession.INHERITED)
-            .map(FormerSink::sinkId)
+        claim.predecessors().reversed().stream()
+            .filter(former -> former.kind() == ReplacementKind.INHERITED)
+            .map(PredecessorSink::sinkId)
             .findFirst()
             .orElse(claim.sinkId());
     return new PropertyKeys(claim.sinkId(), progressId);

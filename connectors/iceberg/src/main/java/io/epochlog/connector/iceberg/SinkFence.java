@@ -1,6 +1,6 @@
 package io.epochlog.connector.iceberg;
 
-import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.SinkId;
 import java.util.List;
@@ -33,10 +33,10 @@ final class SinkFence {
     }
   }
 
-  /** Returns the missing fences of those {@code formerSinks} that have used the table. */
+  /** Returns the missing fences of those {@code predecessors} that have used the table. */
   static Map<String, String> listMissingFences(
-      TableMetadata metadata, List<FormerSink> formerSinks) {
-    return formerSinks.stream()
+      TableMetadata metadata, List<PredecessorSink> predecessors) {
+    return predecessors.stream()
         .map(former -> new PropertyKeys(former.sinkId()))
         .filter(keys -> hasUsedTable(metadata, keys))
         .map(PropertyKeys::fence)

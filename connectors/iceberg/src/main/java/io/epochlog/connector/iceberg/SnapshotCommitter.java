@@ -1,7 +1,7 @@
 package io.epochlog.connector.iceberg;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import java.io.IOException;
@@ -77,8 +77,8 @@ final class SnapshotCommitter {
   }
 
   /** See {@link SinkFence}. This sink's first snapshot completes it in a REST catalog. */
-  void fenceFormerSinks(List<FormerSink> formerSinks) {
-    Map<String, String> fences = SinkFence.listMissingFences(operations.current(), formerSinks);
+  void fencePredecessors(List<PredecessorSink> predecessors) {
+    Map<String, String> fences = SinkFence.listMissingFences(operations.current(), predecessors);
     if (!fences.isEmpty()) {
       updateMetadata((_, commit) -> commit.setProperties(fences));
     }

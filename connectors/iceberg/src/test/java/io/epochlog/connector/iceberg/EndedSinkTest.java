@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.FormerSink;
-import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.Generation;
@@ -77,8 +77,8 @@ class EndedSinkTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Succession.class)
-  void commitsNothingAfterTheClaimOfASuccessor(Succession succession) throws Exception {
+  @EnumSource(ReplacementKind.class)
+  void commitsNothingAfterTheClaimOfASuccessor(ReplacementKind succession) throws Exception {
     SinkDriver ended = fixture.openDriver(SCHEMA).addRow(0, 1, "late");
 
     try (SinkDriver successor = openOtherSink(createFormerSink(succession))) {
@@ -95,7 +95,7 @@ class EndedSinkTest {
     SinkDriver ended = fixture.openDriver(SCHEMA).addRow(0, 1, "late");
     server.interceptNextCommit(
         commit -> {
-          try (SinkDriver successor = openOtherSink(createFormerSink(Succession.OTHER_JOB))) {
+          try (SinkDriver successor = openOtherSink(createFormerSink(ReplacementKind.OTHER_JOB))) {
             successor.addRow(0, 1, "successor").commitRows();
           }
           return commit.get();
@@ -139,7 +139,7 @@ class EndedSinkTest {
     Path metadataFile = getMetadataFile();
 
     fenceSink();
-    openOtherSink(createFormerSink(Succession.REMOVED)).close();
+    openOtherSink(createFormerSink(ReplacementKind.REMOVED)).close();
 
     assertThat(getMetadataFile()).isEqualTo(metadataFile);
   }
@@ -182,18 +182,18 @@ class EndedSinkTest {
   }
 
   private void fenceSink() throws SinkException {
-    fixture.createSink(SCHEMA).fenceReaders(createFormerSink(Succession.REMOVED), 0);
+    fixture.createSink(SCHEMA).fenceReaders(createFormerSink(ReplacementKind.REMOVED), 0);
   }
 
-  private FormerSink createFormerSink(Succession succession) {
-    return new FormerSink(
+  private PredecessorSink createFormerSink(ReplacementKind succession) {
+    return new PredecessorSink(
         fixture.getSinkId(), ConnectorOptions.create("iceberg", directory), succession);
   }
 
-  private SinkDriver openOtherSink(FormerSink... formerSinks) throws SinkException {
+  private SinkDriver openOtherSink(PredecessorSink... predecessors) throws SinkException {
     SinkClaim claim =
         new SinkClaim(
-            OTHER_SINK_ID, new Generation(1), 0, new VnodeRange(0, 4), List.of(formerSinks));
+            OTHER_SINK_ID, new Generation(1), 0, new VnodeRange(0, 4), List.of(predecessors));
     SinkDriver other = new SinkDriver(fixture.createSink(SCHEMA), SCHEMA, claim);
     other.claimVnodes();
     return other;

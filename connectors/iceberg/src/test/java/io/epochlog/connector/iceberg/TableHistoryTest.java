@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.CoordinatedConnection;
-import io.epochlog.client.connector.FormerSink;
-import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
@@ -271,11 +271,11 @@ class TableHistoryTest {
 
   @Test
   void showsAReplacementARollbackIntoTheRowsOfItsPredecessor() throws Exception {
-    FormerSink replaced =
-        new FormerSink(
+    PredecessorSink replaced =
+        new PredecessorSink(
             fixture.getSinkId(),
             ConnectorOptions.create("iceberg", directory),
-            Succession.INHERITED);
+            ReplacementKind.INHERITED);
     SinkClaim claim =
         new SinkClaim(
             new SinkId(new UUID(1, 1)),

@@ -34,13 +34,17 @@ final class EmptyTableCheck {
   /** A trigger or rule may have written the rows elsewhere, and row security may hide them. */
   static boolean isTableEmpty(Connection connection, TableName table) throws SQLException {
     List<Relation> relations = Relation.readRelations(connection, List.of(table));
-    if (relations.stream()
-        .anyMatch(part -> part.hasTriggers() || part.hasRules() || part.hasRowSecurity())) {
+    if (mayRedirectRows(relations)) {
       return false;
     }
     return relations.isEmpty()
         || Statements.queryRows(
                 connection, "SELECT 1 FROM " + table + " LIMIT 1", row -> row.getInt(1))
             .isEmpty();
+  }
+
+  static boolean mayRedirectRows(List<Relation> relations) {
+    return relations.stream()
+        .anyMatch(part -> part.hasTriggers() || part.hasRules() || part.hasRowSecurity());
   }
 }

@@ -3,7 +3,6 @@ package io.epochlog.connector.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
-import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
@@ -12,6 +11,7 @@ import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
@@ -46,6 +46,10 @@ import org.slf4j.LoggerFactory;
 /** A connection to one PostgreSQL shard. */
 final class PostgresSession implements SqlSession {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
+
+  /** The first key of the advisory locks on writer records: "eplw" in ASCII. */
+  private static final int WRITER_LOCK_CLASS = 0x65706c77;
+
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final String DEADLOCK_STATE = "40P01";
   static final String LOCK_TIMEOUT_STATE = "55P03";
@@ -279,11 +283,6 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
-  public String findSchema(TableName table) throws SQLException {
-    return PostgresTargets.findSchema(requireNonNull(connection), table);
-  }
-
-  @Override
   public void evictSink(SinkId sinkId) throws SQLException {
     VnodeRange allVnodes = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
     new SessionName(new SinkClaim(sinkId, new Generation(Long.MAX_VALUE), 0, allVnodes))
@@ -295,39 +294,40 @@ final class PostgresSession implements SqlSession {
     return SessionName.listProcessIds(requireNonNull(connection), sinkId);
   }
 
+  /** The timeout frees the lock if its holder is cut off from the server. */
   @Override
-  public List<String> listSearchSchemas(ConnectorOptions other) {
-    List<String> otherUrls = PostgresOptions.parseUrls(other);
-    List<String> schemas =
-        PostgresTargets.listSearchSchemas(
-            otherUrls.get(Math.min(claim.shardIndex(), otherUrls.size() - 1)),
-            other.findString("user").orElse(null));
-    return schemas.equals(PostgresTargets.listSearchSchemas(url, options.user()))
-        ? List.of()
-        : schemas;
+  public void lockWriterRecords(TableName table) throws SQLException {
+    Statements.executeSql(
+        requireNonNull(connection),
+        "SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(%d, %s::oid::integer)"
+            .formatted(WRITER_LOCK_CLASS, TransactionPrologue.buildRegclass(table)));
   }
 
   /** The index gets the new name too, so that a dump with the former table can be restored. */
   @Override
-  public void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
-      throws SQLException {
-    String schema = target.schema() != null ? target.schema() : findSchema(target);
-    alterTable(
-        source,
-        (replacesTarget ? "DROP TABLE IF EXISTS " + target + ";" : "")
-            + "ALTER TABLE %s RENAME TO %s; ALTER INDEX IF EXISTS %s RENAME TO %s; ALTER TABLE %s SET SCHEMA %s"
-                .formatted(
-                    source,
-                    TableName.quoteIdentifier(target.name()),
-                    new TableName(source.schema(), source.name() + "_pkey"),
-                    TableName.quoteIdentifier(target.name() + "_pkey"),
-                    new TableName(source.schema(), target.name()),
-                    TableName.quoteIdentifier(schema)));
+  public void renameKeyTable(TableName source, TableName target) throws SQLException {
+    Connection opened = requireNonNull(connection);
+    if (!source.name().equals(target.name())) {
+      Statements.executeSql(
+          opened,
+          "ALTER TABLE %s RENAME TO %s; ALTER INDEX IF EXISTS %s RENAME TO %s"
+              .formatted(
+                  source,
+                  TableName.quoteIdentifier(target.name()),
+                  new TableName(source.schema(), source.name() + "_pkey"),
+                  TableName.quoteIdentifier(target.name() + "_pkey")));
+    }
+    Statements.executeSql(
+        opened,
+        "ALTER TABLE %s SET SCHEMA %s"
+            .formatted(
+                new TableName(source.schema(), target.name()),
+                TableName.quoteIdentifier(requireNonNull(target.schema()))));
   }
 
   @Override
-  public List<String> listTableIds(TableName table) throws SQLException {
-    return new PostgresShardReader(options).listTableIds(requireNonNull(connection), table);
+  public ShardReader getShardReader() {
+    return new PostgresShardReader(options);
   }
 
   @Override

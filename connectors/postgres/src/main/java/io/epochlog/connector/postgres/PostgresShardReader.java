@@ -1,7 +1,8 @@
 package io.epochlog.connector.postgres;
 
+import com.google.common.base.Strings;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.connector.sql.CommittedSinks;
+import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
@@ -10,10 +11,28 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads the primary of each shard for the replay guard. A standby may lack the latest rows. */
-record PostgresShardReader(PostgresOptions options) implements CommittedSinks.ShardReader {
+/** Reads the primary of each shard. A standby may lack the latest rows. */
+record PostgresShardReader(PostgresOptions options) implements ShardReader {
   private static final String INVALID_CATALOG_NAME = "3D000";
-  private static final String INSUFFICIENT_PRIVILEGE = "42501";
+
+  /** The catalog lists the tables of every schema, whatever the role's privileges. */
+  private static final String TABLES_SQL =
+      """
+      SELECT nspname, relname, may_use AND has_table_privilege(class.oid, 'SELECT'),
+        may_use AND has_table_privilege(class.oid, 'SELECT') AND has_table_privilege(class.oid, 'UPDATE')
+      FROM pg_class class JOIN pg_namespace ON pg_namespace.oid = relnamespace,
+        has_schema_privilege(relnamespace, 'USAGE') may_use
+      WHERE relkind IN ('r', 'p', 'v') AND relpersistence <> 't'
+      """;
+
+  /** A query of another user's view or row policy would run that user's code as the sink's role. */
+  private static final String PROGRESS_TABLE_FILTER =
+      """
+      (class.oid = to_regclass(?) OR (relkind <> 'v' AND NOT relrowsecurity)) AND class.oid IN (
+        SELECT attrelid FROM pg_attribute WHERE attname IN ('sink_id', 'start_vnode', 'end_vnode',
+          'generation', 'commit_count', 'sequence_sum', 'positions')
+        GROUP BY attrelid HAVING count(*) = 7)
+      """;
 
   @Override
   public Optional<Connection> openConnection(int shardIndex) throws SQLException, SinkException {
@@ -35,8 +54,28 @@ record PostgresShardReader(PostgresOptions options) implements CommittedSinks.Sh
   }
 
   @Override
-  public boolean isPermissionError(SQLException error) {
-    return INSUFFICIENT_PRIVILEGE.equals(error.getSQLState());
+  public TableName qualifyName(Connection connection, TableName table) throws SQLException {
+    if (table.schema() != null) {
+      return table;
+    }
+    return new TableName(
+        Strings.emptyToNull(PostgresTargets.findSchema(connection, table)), table.name());
+  }
+
+  @Override
+  public List<FoundTable> findTables(Connection connection, String name) throws SQLException {
+    return queryTables(connection, "relname = ?::name", name);
+  }
+
+  @Override
+  public List<FoundTable> listProgressTables(Connection connection, TableName ownTable)
+      throws SQLException {
+    return queryTables(connection, PROGRESS_TABLE_FILTER, ownTable.toString());
+  }
+
+  @Override
+  public boolean mayRedirectRows(Connection connection, TableName table) throws SQLException {
+    return EmptyTableCheck.mayRedirectRows(Relation.readRelations(connection, List.of(table)));
   }
 
   @Override
@@ -44,7 +83,7 @@ record PostgresShardReader(PostgresOptions options) implements CommittedSinks.Sh
     String systemId = ServerIdentity.readIdentity(connection).systemId();
     return Statements.queryRows(
         connection,
-        "SELECT concat(to_regclass(?)::oid)",
+        "SELECT id::oid FROM to_regclass(?) id WHERE id IS NOT NULL",
         row -> systemId + "/" + row.getString(1),
         table.toString());
   }
@@ -57,7 +96,7 @@ record PostgresShardReader(PostgresOptions options) implements CommittedSinks.Sh
             connection,
             Relation.buildTreeSql(List.of(table))
                 + "SELECT sum(pg_relation_size(id)) > 0 FROM tree")
-        : CommittedSinks.ShardReader.super.mayHaveRows(connection, table);
+        : ShardReader.super.mayHaveRows(connection, table);
   }
 
   @Override
@@ -70,5 +109,18 @@ record PostgresShardReader(PostgresOptions options) implements CommittedSinks.Sh
 
   private static boolean queryCondition(Connection connection, String sql) throws SQLException {
     return Statements.queryRows(connection, sql, row -> row.getBoolean(1)).getFirst();
+  }
+
+  private static List<FoundTable> queryTables(
+      Connection connection, String filter, String parameter) throws SQLException {
+    return Statements.queryRows(
+        connection,
+        TABLES_SQL + "AND " + filter + " ORDER BY nspname, relname",
+        row ->
+            new FoundTable(
+                new TableName(row.getString(1), row.getString(2)),
+                row.getBoolean(3),
+                row.getBoolean(4)),
+        parameter);
   }
 }

@@ -5,15 +5,13 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
-import io.epochlog.client.connector.TargetHistory;
-import io.epochlog.connector.sql.CommittedSinks;
+import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SqlSink;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.core.schema.Schema;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /** Creates sinks of type {@code postgres}. */
@@ -67,20 +65,13 @@ public final class PostgresSinkFactory implements SinkFactory {
     }
 
     @Override
-    public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
-      return CommittedSinks.readHistory(
-          options.sql(), otherSinks, new PostgresShardReader(options));
+    public ShardReader getShardReader() {
+      return new PostgresShardReader(options);
     }
 
     @Override
     public Set<String> resolveTargets() throws SinkException {
       return PostgresTargets.resolveTargets(options);
-    }
-
-    @Override
-    public Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
-      return CommittedSinks.findMisplacedRow(
-          options.sql(), vnodeCount, new PostgresShardReader(options));
     }
 
     @Override

@@ -9,7 +9,6 @@ import io.epochlog.client.connector.Locations;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
-import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
@@ -20,8 +19,6 @@ import java.util.Locale;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 
@@ -80,7 +77,7 @@ final class PostgresTargets {
     return ids;
   }
 
-  /** Implements {@link SqlSession#findSchema}. */
+  /** Returns the schema in which a {@code table} without one is found, or would be created. */
   static String findSchema(Connection connection, TableName table) throws SQLException {
     String sql =
         """
@@ -89,19 +86,6 @@ final class PostgresTargets {
         """;
     return Statements.queryRows(connection, sql, row -> row.getString(1), table.toString())
         .getFirst();
-  }
-
-  /** Returns the search path of a login, unless its role or its database sets another. */
-  static List<String> listSearchSchemas(String url, @Nullable String user) {
-    Properties parsed = requireNonNull(Driver.parseURL(url, null));
-    List<String> schemas = splitProperty(PGProperty.CURRENT_SCHEMA, parsed);
-    return schemas.isEmpty()
-        ? Stream.concat(Stream.ofNullable(user), Stream.of("public")).toList()
-        : schemas.stream()
-            .map(
-                name ->
-                    name.startsWith("\"") ? name.replace("\"", "") : name.toLowerCase(Locale.ROOT))
-            .toList();
   }
 
   private static String getDefaultSchema(Properties parsed) {

@@ -4,7 +4,8 @@ import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.Operation;
@@ -403,15 +404,15 @@ abstract class PostgresRejectionContract extends PostgresLockContract {
       former.claimVnodes();
       former.addRow(0, 1, "a").commitRows();
     }
-    FormerSink replaced =
-        new FormerSink(
+    PredecessorSink replaced =
+        new PredecessorSink(
             formerId,
             // Only a setting of the role or the database would show the schema.
             getConnectionOptions()
                 .withOption("table", "events")
                 .withOption("url", showsSchema ? url : getServer().getUrl())
                 .withOption("user", "former"),
-            FormerSink.Succession.INHERITED);
+            ReplacementKind.INHERITED);
 
     try (SinkDriver successor =
         createDriver(

@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PgBouncer;
@@ -107,10 +108,12 @@ final class PostgresSessionTest extends PostgresFixture {
     Sink sink =
         createSink(createLoader(server, server.getPort()).withOption("progress_table", "own"));
     server.executeSql("CREATE TABLE events (id bigint, _vnode integer)");
-    assertThat(sink.inspectTarget(List.of()).mayHaveLoggedRows()).isFalse();
+    SinkDriver other = openDriver(createOptions(server.getPort()), 1);
+    assertThat(((RecordingSink) sink).readWriters(List.of()).unrecordedRows()).isEmpty();
 
-    server.executeSql("INSERT INTO events VALUES (1, 0)");
-    assertThat(sink.inspectTarget(List.of()).mayHaveLoggedRows()).isTrue();
+    other.addRow(0, 1).commitRows();
+
+    assertThat(((RecordingSink) sink).readWriters(List.of()).unrecordedRows()).isPresent();
   }
 
   @ParameterizedTest

@@ -4,10 +4,13 @@ import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.core.row.Operation.DELETE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.client.connector.FormerSink;
-import io.epochlog.client.connector.FormerSink.Succession;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.testing.FakeCatalog;
+import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkDriver;
 import java.util.Collections;
 import java.util.HashMap;
@@ -64,12 +67,12 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     commitRowsOneByOne();
     executeSql(RELOAD_SQL.formatted("id <= 2"));
     assertFailure(REJECTED, () -> openDriver(2));
-    List<FormerSink> replaced =
+    List<PredecessorSink> replaced =
         List.of(
-            new FormerSink(
+            new PredecessorSink(
                 SinkId.parse(queryText("SELECT sink_id FROM saved_progress").getFirst()),
                 getConnectionOptions().withOption("table", "events"),
-                Succession.INHERITED));
+                ReplacementKind.INHERITED));
     Map<String, String> options = Map.of("progress_table", "next_progress");
     SinkDriver stopped = createDriver(SCHEMA, options, NEXT_ID, replaced);
     String error = assertFailure(REJECTED, stopped::claimVnodes).contains("was truncated").actual();
@@ -165,7 +168,7 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   @Test
   void keepsTheDeletedVersionsOfATableInARenamedSchema() throws Exception {
     executeSql("CREATE SCHEMA staging");
-    FormerSink former = deleteOnlyKey("staging.events", Succession.REPLACED);
+    PredecessorSink former = deleteOnlyKey("staging.events", ReplacementKind.REPLACED);
     executeSql("ALTER SCHEMA staging RENAME TO extensions");
 
     commitLateRow(Map.of("table", "extensions.events"), former);
@@ -175,8 +178,14 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
 
   /** The copied entry is an upsert in vnode 4095. */
   @Test
-  void ignoresTheKeysOfOtherShardsInTheKeyTableOfAnEmptyTable() throws Exception {
-    commitLateRow(Map.of(), addSecondShard(deleteOnlyKeyBesideAnotherVnode()));
+  void asksForTheKeyTableOfAnEmptyShardThatMayHaveKeysOfOtherShards() throws Exception {
+    PredecessorSink former = addSecondShard(deleteOnlyKeyBesideAnotherVnode());
+    assertFailure(REJECTED, () -> commitLateRow(Map.of(), former)).contains("other shards");
+
+    executeSql(
+        "ALTER TABLE %s RENAME TO epochlog_keys_%s_previous"
+            .formatted(getFormerKeyTable(), NEXT_ID.toString().replace("-", "")));
+    commitLateRow(Map.of(), former);
 
     assertThat(readIds()).isEmpty();
   }
@@ -184,10 +193,11 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   /** The key in vnode 4095 may be another shard's, or this shard's under an earlier job. */
   @Test
   void asksForTheAdoptedKeyTableOfAnEmptyShardWithAKeyBeyondItsVnodes() throws Exception {
-    FormerSink former = addSecondShard(deleteOnlyKeyBesideAnotherVnode());
+    PredecessorSink former = addSecondShard(deleteOnlyKeyBesideAnotherVnode());
     executeSql(
         "ALTER TABLE %s ADD adopted_by_0000000000000001 integer".formatted(getFormerKeyTable()));
-    assertFailure(REJECTED, () -> commitLateRow(Map.of(), former)).contains("drop it");
+    assertFailure(REJECTED, () -> commitLateRow(Map.of(), former))
+        .contains("--forget-deleted-keys");
 
     executeSql("DROP TABLE " + getFormerKeyTable());
     commitLateRow(Map.of(), former);
@@ -195,12 +205,12 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     assertThat(readIds()).containsExactly(1L);
   }
 
-  private static FormerSink addSecondShard(FormerSink former) {
+  private static PredecessorSink addSecondShard(PredecessorSink former) {
     String url = former.options().getString("url");
-    return new FormerSink(
+    return new PredecessorSink(
         former.sinkId(),
         former.options().withOption("url", url, "jdbc:postgresql://localhost/other_shard"),
-        former.succession(),
+        former.kind(),
         former.tableIds());
   }
 
@@ -214,8 +224,8 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     assertThat(readIds()).hasSize(1);
   }
 
-  private FormerSink deleteOnlyKeyBesideAnotherVnode() throws Exception {
-    FormerSink former = deleteOnlyKey("events", Succession.REMOVED);
+  private PredecessorSink deleteOnlyKeyBesideAnotherVnode() throws Exception {
+    PredecessorSink former = deleteOnlyKey("events", ReplacementKind.REMOVED);
     executeSql(
         "INSERT INTO %1$s SELECT 2, overlay(history PLACING '\\x000fff' FROM 6) FROM %1$s"
             .formatted(getFormerKeyTable()));
@@ -223,10 +233,10 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   }
 
   @ParameterizedTest
-  @CsvSource({"REMOVED,was replaced", "OTHER_JOB,deleted every key"})
-  void asksForTheDeletesOfAnEmptyTableThatWasRestored(Succession succession, String expectedError)
-      throws Exception {
-    FormerSink former = deleteOnlyKey("events", succession);
+  @CsvSource({"REMOVED,may have replaced", "OTHER_JOB,deleted_keys: keep"})
+  void asksForTheDeletesOfAnEmptyTableThatWasRestored(
+      ReplacementKind succession, String expectedError) throws Exception {
+    PredecessorSink former = deleteOnlyKey("events", succession);
     executeSql(
         "CREATE TABLE restored (LIKE events INCLUDING ALL); DROP TABLE events; ALTER TABLE restored RENAME TO events");
 
@@ -235,7 +245,7 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
 
   @Test
   void stopsIfTheKeyTableToKeepIsGoneAndTheTableIsEmpty() throws Exception {
-    FormerSink former = deleteOnlyKey("events", Succession.OTHER_JOB);
+    PredecessorSink former = deleteOnlyKey("events", ReplacementKind.OTHER_JOB);
     executeSql("ALTER TABLE %s RENAME TO taken_over".formatted(getFormerKeyTable()));
 
     assertFailure(REJECTED, () -> commitLateRow(Map.of("deleted_keys", "keep"), former))
@@ -244,12 +254,12 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
 
   @Test
   void stopsIfTheClaimMayOmitTheSinkWhoseDeletesItIsToKeep() throws Exception {
-    deleteOnlyKey("events", Succession.OTHER_JOB);
-    FormerSink unrelated =
-        new FormerSink(
+    deleteOnlyKey("events", ReplacementKind.OTHER_JOB);
+    PredecessorSink unrelated =
+        new PredecessorSink(
             new SinkId(new UUID(3, 3)),
             getConnectionOptions().withOption("table", "other"),
-            Succession.OTHER_JOB);
+            ReplacementKind.OTHER_JOB);
 
     try (SinkDriver driver =
         createVersionedDriver(
@@ -260,9 +270,9 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
 
   @ParameterizedTest
   @CsvSource({"REMOVED", "REPLACED"})
-  void asksForItsKeyTableAfterARenameAndARestore(Succession succession) throws Exception {
+  void asksForItsKeyTableAfterARenameAndARestore(ReplacementKind succession) throws Exception {
     executeSql("CREATE SCHEMA staging");
-    FormerSink former = deleteOnlyKey("staging.events", succession);
+    PredecessorSink former = deleteOnlyKey("staging.events", succession);
     executeSql(
         """
         CREATE TABLE staging.restored (LIKE staging.events INCLUDING ALL); DROP TABLE staging.events;
@@ -270,36 +280,103 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
         """);
 
     assertFailure(REJECTED, () -> commitLateRow(Map.of("table", "extensions.restored"), former))
-        .contains("Rename that key table");
+        .contains("--key-table extensions." + getFormerKeyTable());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void asksForAChoiceIfAJobWithoutRowsHasTakenItsKeyTable(boolean keepsDeletes) throws Exception {
-    FormerSink own = deleteOnlyKey("events", Succession.REMOVED);
+    PredecessorSink own = deleteOnlyKey("events", ReplacementKind.REMOVED);
     executeSql("INSERT INTO events (id, version) VALUES (2, 1)");
     SinkId idleId = new SinkId(new UUID(3, 3));
     Map<String, String> keeping = Map.of("deleted_keys", "keep");
-    FormerSink taken =
-        new FormerSink(FORMER_ID, own.options(), Succession.OTHER_JOB, own.tableIds());
+    PredecessorSink taken =
+        new PredecessorSink(FORMER_ID, own.options(), ReplacementKind.OTHER_JOB, own.tableIds());
     try (SinkDriver driver = createVersionedDriver(keeping, idleId, List.of(taken))) {
       driver.claimVnodes();
     }
-    FormerSink idle = new FormerSink(idleId, own.options(), Succession.OTHER_JOB, own.tableIds());
+    PredecessorSink idle =
+        new PredecessorSink(idleId, own.options(), ReplacementKind.OTHER_JOB, own.tableIds());
     assertFailure(REJECTED, () -> commitLateRow(Map.of(), idle, own))
         .contains("deleted_keys: keep");
     Map<String, String> forgetting = Map.of("deleted_keys", "forget");
-    String error =
-        assertFailure(REJECTED, () -> commitLateRow(forgetting, idle, own))
-            .contains("deleted_keys: keep")
-            .actual();
+    String takenKeyTable = "epochlog_keys_" + idleId.toString().replace("-", "");
+    assertFailure(REJECTED, () -> commitLateRow(forgetting, idle, own)).contains(takenKeyTable);
     if (!keepsDeletes) {
-      executeSql(error.substring(error.indexOf("DROP TABLE")));
+      executeSql("DROP TABLE " + takenKeyTable);
     }
-
     commitLateRow(keepsDeletes ? keeping : forgetting, idle, own);
 
     assertThat(readIds()).isEqualTo(keepsDeletes ? List.of(2L) : List.of(1L, 2L));
+  }
+
+  @Test
+  void keepsTheWritersAndTheKeyTableAcrossADumpAndRestore() throws Exception {
+    FakeJob first = submitVersionedJob(new FakeCatalog(), "a");
+    commitRow(first, 2, 1);
+    deleteKey(first, 1, 3);
+    recreateTables("events", "epochlog_progress", first.getKeyTableName());
+    ConnectorOptions keeping = createVersionedOptions("events").withOption("deleted_keys", "keep");
+
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(keeping), 1, 2);
+
+    assertThat(readIds()).containsExactly(2L);
+    assertStops(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(keeping))
+        .contains("would replay split a");
+  }
+
+  @Test
+  void stopsAfterARestoreWithoutItsKeyTable() throws Exception {
+    FakeJob job = submitVersionedJob(catalog, "a");
+    commitRow(job, 2, 1);
+    recreateTables("events", "epochlog_progress");
+    executeSql("DROP TABLE " + job.getKeyTableName());
+
+    assertStops(job).contains("is missing", "--forget-deleted-keys");
+    job.chooseKeyTable("");
+    commitRow(job, 1, 1);
+  }
+
+  @Test
+  void takesOverAKeyTableThatIsRenamedAndNotYetMovedToItsSchema() throws Exception {
+    FakeJob job = submitVersionedJob(catalog, "a");
+    commitRow(job, 2, 1);
+    deleteKey(job, 1, 3);
+    String keyTable = job.getKeyTableName();
+    executeSql("CREATE SCHEMA extensions");
+    copyRows("events", "extensions.events");
+    job.replaceSink(createVersionedOptions("extensions.events"), ReplacementKind.REPLACED);
+    assertStops(job).contains("--key-table public." + keyTable);
+
+    executeSql("ALTER TABLE %s RENAME TO %s".formatted(keyTable, job.getKeyTableName()));
+    commitRow(job, 1, 2);
+
+    assertThat(queryText("SELECT id FROM extensions.events")).containsExactly("2");
+  }
+
+  @Test
+  void continuesInAnotherTableWithoutAnyPrivilegeOnTheFormerSchema() throws Exception {
+    executeSql("CREATE SCHEMA extensions");
+    FakeJob job =
+        catalog
+            .submitJob(VERSIONED_SCHEMA, "a")
+            .addSink(createVersionedOptions("extensions.former"));
+    commitRow(job, 2, 1);
+    copyRows("extensions.former", "events");
+    executeSql(
+        "CREATE ROLE schema_outsider LOGIN PASSWORD $p$%s$p$; GRANT ALL ON SCHEMA public TO schema_outsider; GRANT ALL ON events TO schema_outsider"
+            .formatted(System.getenv("PATH")));
+    job.replaceSink(
+        createVersionedOptions("events")
+            .withOption("user", "schema_outsider")
+            .withOption("password_env", "PATH"),
+        ReplacementKind.REPLACED);
+
+    assertStops(job).contains("may be a copy").doesNotContain("permission denied");
+    job.chooseKeyTable("");
+    commitRow(job, 1, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L);
   }
 
   /** Like a dump and restore, it gives each table a new OID, and all of its rows one xmin. */
@@ -325,12 +402,12 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     }
   }
 
-  private FormerSink deleteOnlyKey(String table, Succession succession) throws Exception {
+  private PredecessorSink deleteOnlyKey(String table, ReplacementKind succession) throws Exception {
     try (SinkDriver driver = createVersionedDriver(Map.of("table", table), FORMER_ID, List.of())) {
       driver.claimVnodes();
       driver.addChange(DELETE, 0, 1, 3, "").commitRows();
       StoreIdentity store = driver.getConnection().identifyStore();
-      return new FormerSink(
+      return new PredecessorSink(
           FORMER_ID,
           getConnectionOptions().withOption("table", table).withOption("version_column", "version"),
           succession,
@@ -338,7 +415,8 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     }
   }
 
-  private void commitLateRow(Map<String, String> options, FormerSink... formers) throws Exception {
+  private void commitLateRow(Map<String, String> options, PredecessorSink... formers)
+      throws Exception {
     try (SinkDriver driver = createVersionedDriver(options, NEXT_ID, List.of(formers))) {
       driver.claimVnodes();
       driver.addRow(0, 1, 2, "late").commitRows();
@@ -346,7 +424,7 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   }
 
   private SinkDriver createVersionedDriver(
-      Map<String, String> options, SinkId sinkId, List<FormerSink> formers) {
+      Map<String, String> options, SinkId sinkId, List<PredecessorSink> formers) {
     Map<String, String> versioned = new HashMap<>(VERSIONED);
     versioned.putAll(options);
     return createDriver(VERSIONED_SCHEMA, versioned, sinkId, formers);

@@ -8,8 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.Schema;
@@ -47,11 +48,11 @@ abstract class PostgresTableContract extends SqlValidRowContract {
       former.addRow(0, 1, 9, "old").commitRows();
     }
     executeSql("CREATE SCHEMA extensions");
-    FormerSink replaced =
-        new FormerSink(
+    PredecessorSink replaced =
+        new PredecessorSink(
             formerId,
             getConnectionOptions().withOption("table", "events"),
-            FormerSink.Succession.REPLACED);
+            ReplacementKind.REPLACED);
     Map<String, String> options =
         Map.of("mode", "upsert", "version_column", "version", "table", "extensions.events");
 
@@ -67,11 +68,11 @@ abstract class PostgresTableContract extends SqlValidRowContract {
   @Test
   void waitsForTheSessionsOfARemovedSinkThatItMayNotFence() throws Exception {
     SinkId formerId = new SinkId(new UUID(1, 1));
-    FormerSink removed =
-        new FormerSink(
+    PredecessorSink removed =
+        new PredecessorSink(
             formerId,
             getConnectionOptions().withOption("table", "events"),
-            FormerSink.Succession.OTHER_JOB);
+            ReplacementKind.OTHER_JOB);
     Map<String, String> options =
         Map.of("user", "follower", "password_env", "PATH", "progress_table", "own");
     Callable<Boolean> claim =
@@ -95,12 +96,12 @@ abstract class PostgresTableContract extends SqlValidRowContract {
   @Test
   void replacesItsKeyTableWithThePredecessorsAfterARestore() throws Exception {
     SinkId formerId = new SinkId(new UUID(1, 1));
-    List<FormerSink> replaced =
+    List<PredecessorSink> replaced =
         List.of(
-            new FormerSink(
+            new PredecessorSink(
                 formerId,
                 getConnectionOptions().withOption("table", "events"),
-                FormerSink.Succession.INHERITED));
+                ReplacementKind.INHERITED));
     try (SinkDriver former = createDriver(VERSIONED_SCHEMA, VERSIONED, formerId, List.of())) {
       former.claimVnodes();
       former.addRow(0, 1, 1, "old").commitRows();
@@ -137,13 +138,13 @@ abstract class PostgresTableContract extends SqlValidRowContract {
         CREATE ROLE %1$s LOGIN PASSWORD $p$%2$s$p$; GRANT ALL ON SCHEMA public TO %1$s
         """
             .formatted(role, System.getenv("PATH")));
-    FormerSink former =
-        new FormerSink(
+    PredecessorSink former =
+        new PredecessorSink(
             new SinkId(new UUID(1, 1)),
             getConnectionOptions()
                 .withOption("table", formerTable)
                 .withOption("progress_table", "extensions.progress"),
-            FormerSink.Succession.OTHER_JOB);
+            ReplacementKind.OTHER_JOB);
 
     try (SinkDriver driver =
         createDriver(

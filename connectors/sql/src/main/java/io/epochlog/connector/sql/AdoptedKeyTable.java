@@ -3,10 +3,8 @@ package io.epochlog.connector.sql;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import com.google.common.primitives.Shorts;
 import com.google.protobuf.ByteString;
 import io.epochlog.core.id.SinkId;
-import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -46,54 +44,39 @@ final class AdoptedKeyTable implements KeyTable {
         .orElse(table);
   }
 
-  static boolean isAdopted(SqlSession session, TableName table) throws SQLException {
-    return findTagColumn(session.describeTable(table)).isPresent();
-  }
-
   /** Makes all histories in {@code table} those of another job than that of {@code sinkId}. */
-  static void markTable(SqlSession session, TableName table, SinkId sinkId) throws SQLException {
+  static void markTable(TargetLocation location, TableName table, SinkId sinkId)
+      throws SQLException {
     String name =
         COLUMN_PREFIX
             + HexFormat.of().formatHex(Longs.toByteArray(sinkId.value().getLeastSignificantBits()));
-    Optional<String> previousName = findTagColumn(session.describeTable(table));
+    Optional<String> previousName = findTagColumn(location, table);
     if (previousName.isEmpty()) {
-      session.alterTable(table, "ALTER TABLE %s ADD COLUMN %s integer".formatted(table, name));
+      Statements.executeSql(
+          location.connection(), "ALTER TABLE %s ADD COLUMN %s integer".formatted(table, name));
     } else if (!previousName.get().equals(name)) {
-      session.alterTable(
-          table,
+      Statements.executeSql(
+          location.connection(),
           "ALTER TABLE %s RENAME COLUMN %s TO %s".formatted(table, previousName.get(), name));
     }
   }
 
-  /**
-   * Returns whether some key's newest change is a versioned delete, and none is a row.
-   *
-   * @param vnodes those of the rows that count, or nothing for all
-   */
-  static boolean hasOnlyDeletes(Connection connection, TableName table, Optional<VnodeRange> vnodes)
-      throws SQLException {
-    return !hasNewestChange(connection, table, KeyChange.Kind.UPSERT, vnodes)
-        && hasNewestChange(connection, table, KeyChange.Kind.DELETE, Optional.empty());
-  }
-
-  private static boolean hasNewestChange(
-      Connection connection, TableName table, KeyChange.Kind kind, Optional<VnodeRange> vnodes)
+  /** Returns whether the newest change of some key in {@code table} has {@code kind}. */
+  static boolean hasNewestChange(Connection connection, TableName table, KeyChange.Kind kind)
       throws SQLException {
     int position = KeyHistory.KIND_OFFSET + 1;
     String sql =
-        "SELECT 1 FROM %s WHERE substr(history, CASE WHEN substr(history, 1, 1) = ? THEN %d ELSE %d END, 3) BETWEEN ? AND ? LIMIT 1"
+        "SELECT 1 FROM %s WHERE substr(history, CASE WHEN substr(history, 1, 1) = ? THEN %d ELSE %d END, 1) = ? LIMIT 1"
             .formatted(table, 1 + Long.BYTES + position, position);
-    byte[] kindBytes = {(byte) kind.ordinal()};
-    int firstVnode = vnodes.map(VnodeRange::start).orElse(0);
-    int lastVnode = vnodes.map(range -> range.end() - 1).orElse(0xffff);
     return !Statements.queryRows(
-            connection,
-            sql,
-            row -> row.getInt(1),
-            new byte[] {TAG_MARKER},
-            Bytes.concat(kindBytes, Shorts.toByteArray((short) firstVnode)),
-            Bytes.concat(kindBytes, Shorts.toByteArray((short) lastVnode)))
+            connection, sql, _ -> true, new byte[] {TAG_MARKER}, new byte[] {(byte) kind.ordinal()})
         .isEmpty();
+  }
+
+  /** Returns the column that shows that {@code table} was taken over from another job. */
+  static Optional<String> findTagColumn(TargetLocation location, TableName table)
+      throws SQLException {
+    return findTagColumn(location.reader().describeTable(location.connection(), table));
   }
 
   private static Optional<String> findTagColumn(List<TableColumn> columns) {

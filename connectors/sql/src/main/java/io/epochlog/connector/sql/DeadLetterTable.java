@@ -1,7 +1,8 @@
 package io.epochlog.connector.sql;
 
 import com.google.common.collect.Maps;
-import io.epochlog.client.connector.FormerSink;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.RowBatch;
@@ -171,9 +172,9 @@ final class DeadLetterTable {
   private String joinSinkIds() {
     return Stream.concat(
             Stream.of(claim.sinkId()),
-            claim.formerSinks().stream()
-                .filter(former -> former.succession() == FormerSink.Succession.INHERITED)
-                .map(FormerSink::sinkId))
+            claim.predecessors().stream()
+                .filter(former -> former.kind() == ReplacementKind.INHERITED)
+                .map(PredecessorSink::sinkId))
         .map(id -> "'" + id + "'")
         .collect(Collectors.joining(", "));
   }

@@ -5,6 +5,9 @@ import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Suggestions;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The options that order the rows of one table key when they are in several vnodes.
@@ -44,6 +47,20 @@ public record KeyOrderOptions(
 
   boolean keepsDeletedKeys() {
     return deletedKeys.equals(Optional.of(DeletedKeys.KEEP));
+  }
+
+  boolean forgetsDeletedKeys() {
+    return deletedKeys.equals(Optional.of(DeletedKeys.FORGET));
+  }
+
+  /** Returns a text that is equal for two sinks if one can use the other's key table. */
+  static String formatSignature(Schema schema, String versionColumnName) {
+    return Stream.concat(schema.key().stream(), Stream.of(versionColumnName))
+        .map(schema::findColumnIndex)
+        .filter(index -> index >= 0)
+        .map(schema::getColumn)
+        .map(column -> column.name() + " " + column.type())
+        .collect(Collectors.joining(", "));
   }
 
   /** Returns whether the sink has a version column. */

@@ -7,7 +7,6 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -67,23 +66,10 @@ public class ProgressStore {
   /** Returns the progress of every claimed vnode in a table that only one sink uses. */
   public static List<VnodeProgress> readAllProgress(Connection connection, String table)
       throws SQLException {
-    String sql = "SELECT * FROM " + table + " ORDER BY start_vnode";
+    String sql = "SELECT * FROM " + table + " WHERE end_vnode > start_vnode ORDER BY start_vnode";
     return Statements.queryRows(connection, sql, ProgressRow::readRow).stream()
         .flatMap(row -> row.progress().listProgress().stream())
         .toList();
-  }
-
-  /** Returns the range that spans the rows of a sink, if it has any. */
-  static Optional<VnodeRange> readClaimedVnodes(
-      Connection connection, TableName table, SinkId sinkId) throws SQLException {
-    return Statements.queryRows(
-            connection,
-            "SELECT min(start_vnode), max(end_vnode) FROM %s WHERE sink_id = ? GROUP BY sink_id"
-                .formatted(table),
-            row -> new VnodeRange(row.getInt(1), row.getInt(2)),
-            sinkId.toString())
-        .stream()
-        .findFirst();
   }
 
   /** Returns the statement that creates the table if it is missing. */

@@ -1,11 +1,9 @@
 package io.epochlog.connector.sql;
 
-import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
-import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
@@ -178,30 +176,14 @@ public interface SqlSession {
     return List.of();
   }
 
-  /**
-   * Returns where a sink with the options {@code other} looks for a table without a schema, or
-   * nothing if this session does the same.
-   */
-  default List<String> listSearchSchemas(ConnectorOptions other) {
-    return List.of();
-  }
+  /** Excludes other changes of the records of {@code table} until the open transaction ends. */
+  default void lockWriterRecords(TableName table) throws SQLException {}
 
-  /**
-   * Renames a key table in one transaction.
-   *
-   * @param replacesTarget whether to drop a {@code target} that has outlived the restore of single
-   *     tables
-   */
-  void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
-      throws SQLException;
+  /** Renames a key table within the open transaction. Both names have a schema. */
+  void renameKeyTable(TableName source, TableName target) throws SQLException;
 
-  /** Implements {@link TargetHistory#tableIds}. A missing table has none of a former sink's. */
-  List<String> listTableIds(TableName table) throws SQLException;
-
-  /** Returns the schema in which a {@code table} without one is found, or would be created. */
-  default String findSchema(TableName table) throws SQLException {
-    return "main";
-  }
+  /** Returns the reader of this type of database. */
+  ShardReader getShardReader();
 
   /** Throws {@code REJECTED} if the sink of {@code tables} has found committed rows missing. */
   default void verifyInheritedProgress(SinkTables tables) throws SQLException, SinkException {}

@@ -1,15 +1,16 @@
 package io.epochlog.connector.sql;
 
 import io.epochlog.client.connector.CombiningRule;
-import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
-import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.JobRecord;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -20,9 +21,27 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A sink whose properties follow from its {@link SqlSinkOptions}. */
-public interface SqlSink extends Sink {
+public interface SqlSink extends RecordingSink {
   /** Returns the options that every SQL sink takes. */
   SqlSinkOptions getSqlOptions();
+
+  /** Returns the reader of this sink's shards. */
+  ShardReader getShardReader();
+
+  @Override
+  default RecordedWriters readWriters(List<JobRecord> catalog) throws SinkException {
+    return new TargetInspector(getSqlOptions(), getShardReader()).readWriters(catalog);
+  }
+
+  @Override
+  default Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
+    return new TargetInspector(getSqlOptions(), getShardReader()).findMisplacedRow(vnodeCount);
+  }
+
+  @Override
+  default boolean canFenceReaders() {
+    return true;
+  }
 
   @Override
   default int getShardCount() {
@@ -107,7 +126,7 @@ public interface SqlSink extends Sink {
   }
 
   @Override
-  default void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {
+  default void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {
     // It has short timeouts, and creates no missing database file.
     checkAccess(shardIndex);
     SinkClaim claim =
@@ -118,7 +137,7 @@ public interface SqlSink extends Sink {
             new VnodeRange(0, 1),
             List.of(ended));
     try (SqlSinkConnection connection = createConnection(claim)) {
-      connection.fenceFormerSinks();
+      connection.fenceSink(ended.sinkId());
     }
   }
 }

@@ -3,7 +3,6 @@ package io.epochlog.connector.sql;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
-import io.epochlog.client.connector.FormerSink;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
@@ -11,6 +10,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -45,6 +45,8 @@ public final class SqlSinkConnection implements SinkConnection {
   private long maxBufferHeapBytes;
   private @Nullable Connection connection;
   private @Nullable TableNames names;
+  private boolean hasRecordedStore;
+  private @Nullable TableOwnership ownership;
   private @Nullable ProgressStore progress;
   private @Nullable TargetTable target;
   private @Nullable UpdatePairer updatePairer;
@@ -74,21 +76,31 @@ public final class SqlSinkConnection implements SinkConnection {
       connection = session.openConnection();
       TableCatalog catalog = new TableCatalog(session, connection, options);
       names = resolveNames(catalog);
-      FormerSinks formerSinks = new FormerSinks(session, connection, options, claim);
-      List<VnodeProgress> start =
-          claim.formerSinks().isEmpty() && !options.keyOrder().keepsDeletedKeys()
-              ? initial
-              : takeOverTable(formerSinks, connection, catalog, names.progress(), initial);
-      if (start.stream().anyMatch(VnodeProgress::isMissing)
-          && session.describeTable(names.progress()).isEmpty()) {
+      TargetLocation location =
+          TargetLocation.resolveLocation(session.getShardReader(), connection, options);
+      InheritedProgress inherited = new InheritedProgress(session, location, claim);
+      List<VnodeProgress> start = inherited.resolveStart(initial);
+      boolean hasProgress = location.hasProgress(claim);
+      if (!hasProgress && start.stream().anyMatch(VnodeProgress::isMissing)) {
         // The reader stops, and a created table would conflict with the one that is being restored.
         return start;
       }
+      if (!hasProgress) {
+        catalog.createTableIfMissing(
+            names.progress(),
+            session.createProgressStore(names.progress(), claim).getCreateTableSql());
+      }
+      if (!location.hasTable(names.target())) {
+        catalog.prepareTarget(
+            names.target(), options.schema().getColumnCount(), location.hasCommittedRows(claim));
+      }
+      ownership = new TableOwnership(session, location, options, claim);
+      ownership.acquireTable(start, hasRecordedStore);
       ProgressStore store = prepareTables(connection, catalog, names.target(), names.progress());
       List<VnodeProgress> stored = store.claimVnodes(start, getSubmittedColumnCount());
-      if (!claim.formerSinks().isEmpty()
-          && store.readHistory().filter(history -> !history.hasCommittedRows()).isPresent()) {
-        formerSinks.supersedeProgress();
+      inherited.supersedeProgress(store);
+      if (stored.stream().noneMatch(VnodeProgress::isMissing)) {
+        ownership.confirmClaim();
       }
       session.verifyCommit();
       progress = store;
@@ -98,11 +110,14 @@ public final class SqlSinkConnection implements SinkConnection {
     }
   }
 
-  /** Opens the connection only to fence the former sinks of the claim. */
-  void fenceFormerSinks() throws SinkException {
+  /** Opens the connection only to fence an ended sink that had the options of this one. */
+  void fenceSink(SinkId endedId) throws SinkException {
     try {
       connection = session.openConnection();
-      new FormerSinks(session, connection, options, claim).fenceSinks();
+      new ProgressFence(session, connection)
+          .fenceEndedSink(
+              endedId,
+              TargetLocation.resolveLocation(session.getShardReader(), connection, options));
     } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
     }
@@ -123,6 +138,7 @@ public final class SqlSinkConnection implements SinkConnection {
 
   @Override
   public void setRecordedStore(StoreIdentity store) {
+    hasRecordedStore = !store.systemId().isEmpty();
     session.setRecordedStore(store);
   }
 
@@ -251,38 +267,6 @@ public final class SqlSinkConnection implements SinkConnection {
   private TableNames resolveNames(TableCatalog catalog) throws SQLException {
     TableName table = catalog.resolveName(options.table());
     return new TableNames(table, catalog.resolveProgressTable(table, options.progressTable()));
-  }
-
-  /** Returns the progress that stands in for this sink's where the store has none. */
-  private List<VnodeProgress> takeOverTable(
-      FormerSinks formerSinks,
-      Connection opened,
-      TableCatalog catalog,
-      TableName progressTable,
-      List<VnodeProgress> initial)
-      throws SQLException, SinkException {
-    if (!hasProgress(opened, catalog, progressTable)) {
-      formerSinks.fenceSinks();
-      formerSinks.verifyInheritedProgress(requireNonNull(names).target());
-      if (initial.stream().noneMatch(VnodeProgress::isMissing)) {
-        // After --trust-target, the table does not have the rows of progress that a restore has
-        // left.
-        List<FormerSink> superseded = formerSinks.listSuperseded();
-        if (!hasProgress(opened, catalog, progressTable)) {
-          formerSinks.deleteProgress(superseded);
-        }
-      }
-      formerSinks.adoptKeyTable(SinkTables.getKeyTable(claim.sinkId(), progressTable));
-    }
-    // Another reader supersedes these rows only after it has stored its own progress.
-    List<ProgressRow> rows = formerSinks.readInheritedRows();
-    return formerSinks.inheritProgress(initial, rows, hasProgress(opened, catalog, progressTable));
-  }
-
-  private boolean hasProgress(Connection opened, TableCatalog catalog, TableName progressTable)
-      throws SQLException {
-    return catalog.hasTable(progressTable)
-        && new ProgressStore(opened, progressTable, claim).readHistory().isPresent();
   }
 
   private ProgressStore prepareTables(

@@ -79,6 +79,13 @@ public record SqlSinkOptions(
         };
   }
 
+  /** Returns {@link KeyOrderOptions#formatSignature}, or an empty string without versions. */
+  String getVersionSignature() {
+    return keyOrder.hasVersion()
+        ? KeyOrderOptions.formatSignature(schema, schema.getColumn(keyOrder.versionIndex()).name())
+        : "";
+  }
+
   boolean isKey(int bufferIndex) {
     return bufferIndex < schema.getColumnCount()
         && schema.key().contains(schema.getColumn(bufferIndex).name());

@@ -76,6 +76,11 @@ public final class Statements {
     }
   }
 
+  /** Returns whether {@code query}, which has no parameters and no limit, has a result row. */
+  public static boolean hasRow(Connection connection, String query) throws SQLException {
+    return !queryRows(connection, query + " LIMIT 1", _ -> true).isEmpty();
+  }
+
   /** Returns all rows of {@code results}, each converted by {@code mapper}, and closes it. */
   public static <T> List<T> mapRows(ResultSet results, RowMapper<T> mapper) throws SQLException {
     try (results) {

@@ -109,18 +109,6 @@ public final class TableCatalog {
     return !session.describeTable(table).isEmpty();
   }
 
-  /** Returns false for a table in a schema that the user may not use. */
-  boolean isCertainlyMissing(TableName table) throws SQLException {
-    try {
-      return !hasTable(resolveName(table));
-    } catch (SQLException e) {
-      if (FormerSinks.INSUFFICIENT_PRIVILEGE.equals(e.getSQLState())) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
   private void addColumnIfMissing(TableName table, int index) throws SQLException {
     if (matcher.findColumn(session.describeTable(table), index).isPresent()) {
       return;

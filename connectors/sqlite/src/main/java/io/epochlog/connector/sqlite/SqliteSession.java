@@ -12,6 +12,7 @@ import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RolledBackRows;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
+import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
@@ -183,29 +184,15 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
-  public void renameKeyTable(TableName source, TableName target, boolean replacesTarget)
-      throws SQLException {
-    Connection opened = requireNonNull(connection);
-    opened.setAutoCommit(false);
-    try {
-      if (replacesTarget) {
-        Statements.executeSql(opened, "DROP TABLE IF EXISTS " + target);
-      }
-      Statements.executeSql(
-          opened,
-          "ALTER TABLE %s RENAME TO %s"
-              .formatted(source, TableName.quoteIdentifier(target.name())));
-    } catch (SQLException e) {
-      opened.rollback();
-      throw e;
-    } finally {
-      opened.setAutoCommit(true);
-    }
+  public void renameKeyTable(TableName source, TableName target) throws SQLException {
+    alterTable(
+        source,
+        "ALTER TABLE %s RENAME TO %s".formatted(source, TableName.quoteIdentifier(target.name())));
   }
 
   @Override
-  public List<String> listTableIds(TableName table) throws SQLException {
-    return TableMarkers.listTableIds(requireNonNull(connection), table);
+  public ShardReader getShardReader() {
+    return new SqliteShardReader(List.of(file));
   }
 
   @Override

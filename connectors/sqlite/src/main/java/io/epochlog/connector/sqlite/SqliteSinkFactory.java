@@ -10,16 +10,13 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
-import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.connector.sql.ColumnMatcher;
-import io.epochlog.connector.sql.CommittedSinks;
 import io.epochlog.connector.sql.RolledBackRows;
+import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SqlSink;
 import io.epochlog.connector.sql.SqlSinkConnection;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
-import io.epochlog.connector.sql.TableColumn;
-import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,12 +24,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.sqlite.SQLiteConfig;
-import org.sqlite.SQLiteOpenMode;
 
 /** Creates sinks of type {@code sqlite}. */
 public final class SqliteSinkFactory implements SinkFactory {
@@ -123,7 +117,7 @@ public final class SqliteSinkFactory implements SinkFactory {
       Duration lockTimeout,
       boolean marksTables,
       RolledBackRows rolledBackRows)
-      implements SqlSink, CommittedSinks.ShardReader {
+      implements SqlSink {
     @Override
     public SqlSinkOptions getSqlOptions() {
       return options;
@@ -138,7 +132,7 @@ public final class SqliteSinkFactory implements SinkFactory {
     @Override
     public void checkAddedColumn() {
       for (Path file : files) {
-        try (Connection connection = openExistingFile(file)) {
+        try (Connection connection = SqliteShardReader.openExistingFile(file)) {
           new ColumnMatcher(options)
               .matchAfterAddition(SqliteTable.readColumns(connection, options.table()));
         } catch (SinkException e) {
@@ -150,30 +144,8 @@ public final class SqliteSinkFactory implements SinkFactory {
     }
 
     @Override
-    public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
-      return CommittedSinks.readHistory(options, otherSinks, this);
-    }
-
-    @Override
-    public Optional<Connection> openConnection(int shardIndex) throws SQLException {
-      Path file = files.get(shardIndex);
-      return Files.notExists(file) ? Optional.empty() : Optional.of(openExistingFile(file));
-    }
-
-    @Override
-    public List<TableColumn> describeTable(Connection connection, TableName table)
-        throws SQLException {
-      return SqliteTable.readColumns(connection, table);
-    }
-
-    @Override
-    public List<String> listTableIds(Connection connection, TableName table) throws SQLException {
-      return TableMarkers.listTableIds(connection, table);
-    }
-
-    @Override
-    public Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
-      return CommittedSinks.findMisplacedRow(options, vnodeCount, this);
+    public ShardReader getShardReader() {
+      return new SqliteShardReader(files);
     }
 
     @Override
@@ -186,28 +158,19 @@ public final class SqliteSinkFactory implements SinkFactory {
       if (Files.notExists(file)) {
         return Files.isDirectory(file.resolveSibling("."));
       }
-      String sql =
-          "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE AND %s UNION ALL SELECT 1 FROM %s LIMIT 1"
-              .formatted(TableMarkers.EXCLUDING_FILTER, options.table());
-      try (Connection connection = openExistingFile(file)) {
+      try (Connection connection = SqliteShardReader.openExistingFile(file)) {
         return SqliteTable.readColumns(connection, options.table()).isEmpty()
-            || Statements.queryRows(connection, sql, row -> row.getInt(1), options.table().name())
-                .isEmpty();
+            || !(getShardReader().mayRedirectRows(connection, options.table())
+                || getShardReader().mayHaveRows(connection, options.table()));
       } catch (SQLException e) {
         LOG.debug("table {} in {} is not checked", options.table(), file, e);
         return false;
       }
     }
 
-    private static Connection openExistingFile(Path file) throws SQLException {
-      SQLiteConfig config = new SQLiteConfig();
-      config.resetOpenMode(SQLiteOpenMode.CREATE);
-      return config.createConnection(URL_PREFIX + file);
-    }
-
     @Override
     public void checkAccess(int shardIndex) throws SinkException {
-      try (Connection connection = openExistingFile(files.get(shardIndex))) {
+      try (Connection connection = SqliteShardReader.openExistingFile(files.get(shardIndex))) {
         SqliteTable.readColumns(connection, options.table());
       } catch (SQLException e) {
         throw new SinkException(
@@ -222,7 +185,7 @@ public final class SqliteSinkFactory implements SinkFactory {
       if (Files.notExists(file.resolveSibling(file.getFileName() + "-wal"))) {
         return;
       }
-      try (Connection connection = openExistingFile(file)) {
+      try (Connection connection = SqliteShardReader.openExistingFile(file)) {
         // The checkpoint blocks all writers while it waits for a reader, and the caller repeats it.
         Statements.executeSql(connection, "PRAGMA busy_timeout = " + CHECKPOINT_TIMEOUT_MILLIS);
         if (Statements.queryRows(

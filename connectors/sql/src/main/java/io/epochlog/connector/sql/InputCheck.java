@@ -1,0 +1,215 @@
+package io.epochlog.connector.sql;
+
+import com.google.common.collect.Maps;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.rpc.proto.JobRecord;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Compares a sink's input and shards with those of the other writers of its table. */
+final class InputCheck {
+  private final TargetLocation location;
+  private final SinkClaim claim;
+  private final OwnershipContext context;
+  private final JobRecord job;
+  private final boolean isTableEmpty;
+
+  /** Creates the check for the detailed record {@code job} of the claim's job. */
+  InputCheck(TargetLocation location, SinkClaim claim, JobRecord job, boolean isTableEmpty) {
+    this.location = location;
+    this.claim = claim;
+    this.context = claim.ownershipContext().orElseThrow();
+    this.job = job;
+    this.isTableEmpty = isTableEmpty;
+  }
+
+  /** Creates a stop that {@code sink adopt} ends. */
+  static SinkException createStop(SinkClaim claim, String reason, String flags) {
+    String command =
+        claim
+            .ownershipContext()
+            .map(
+                context ->
+                    "epochlog sink adopt %s %s"
+                        .formatted(context.job().getName(), context.sink().getName()))
+            .orElse("epochlog cluster finalize-upgrade; epochlog sink adopt JOB SINK");
+    return new SinkException(
+        SinkException.Kind.REJECTED,
+        "%s. To continue, run: %s %s".formatted(reason, command, flags),
+        null);
+  }
+
+  /**
+   * Returns the recorded input of a job that the catalog lacks. It counts as dropped, because an
+   * engine that writes two clusters reads its input twice.
+   */
+  static Optional<JobRecord> readRecordedJob(Connection connection, TableWriter writer)
+      throws SQLException {
+    return writer.isRecorded()
+        ? new WriterRows(connection, writer.progressTable().name())
+            .readInput(writer.getSinkId())
+            .map(input -> input.toBuilder().setDropped(true).build())
+        : Optional.empty();
+  }
+
+  /**
+   * Stops unless the sink may share the table with {@code writers}.
+   *
+   * @param start the progress after which the sink writes
+   * @return the sinks of other clusters that have the same input and no row in the table. They must
+   *     be fenced.
+   */
+  List<TableWriter> checkNewWriter(List<TableWriter> writers, List<VnodeProgress> start)
+      throws SQLException, SinkException {
+    List<TableWriter> displaced = new ArrayList<>();
+    for (TableWriter writer : writers) {
+      if (writer.hasEnded() && !mayHaveRows(writer)) {
+        continue;
+      }
+      Optional<String> conflict =
+          writer.belongsTo(claim.logId()) ? findRepeatedRows(writer, start) : findConflict(writer);
+      if (conflict.isPresent()) {
+        displaced.add(requireDisplaceable(writer, conflict.get()));
+      }
+    }
+    return displaced;
+  }
+
+  /** Is {@link #checkNewWriter} for the input that the job has gained since {@code accepted}. */
+  List<TableWriter> checkAddedInput(List<TableWriter> writers, JobRecord accepted)
+      throws SQLException, SinkException {
+    Set<String> acceptedIds = Set.copyOf(SharingRules.listSplitIds(accepted));
+    List<String> addedIds =
+        SharingRules.listSplitIds(job).stream().filter(id -> !acceptedIds.contains(id)).toList();
+    List<TableWriter> displaced = new ArrayList<>();
+    for (TableWriter writer : writers) {
+      if (writer.belongsTo(claim.logId()) || (writer.hasEnded() && !mayHaveRows(writer))) {
+        continue;
+      }
+      Optional<String> input =
+          findOtherWriter(writer)
+              .flatMap(
+                  other ->
+                      context.rules().findAddedReplay(other, accepted, job.getSpec(), addedIds));
+      if (input.isPresent()) {
+        displaced.add(requireDisplaceable(writer, describeReplay(writer, input.get())));
+      }
+    }
+    return displaced;
+  }
+
+  private TableWriter requireDisplaceable(TableWriter writer, String conflict)
+      throws SinkException {
+    if (mayHaveRows(writer)
+        || writer.state() != TableWriter.State.UNKNOWN
+        || !writer.progressTable().isWritable()) {
+      throw createStop(
+          claim,
+          conflict,
+          conflict.contains(SharingRules.ROWS_MOVED_OPTION)
+              ? SharingRules.ROWS_MOVED_OPTION
+              : SharingRules.REPLAY_OPTION);
+    }
+    return writer;
+  }
+
+  private boolean mayHaveRows(TableWriter writer) {
+    return writer.mayHaveCommitted() && !isTableEmpty;
+  }
+
+  private Optional<String> findConflict(TableWriter writer) throws SQLException, SinkException {
+    Optional<SharingRules.OtherWriter> found = findOtherWriter(writer);
+    if (found.isEmpty()) {
+      return Optional.of(
+          "%s has written table %s, and the record of its input is missing"
+              .formatted(writer.describeSink(), location.table()));
+    }
+    SharingRules.OtherWriter other = found.get();
+    Optional<String> input =
+        context.rules().findReplayedInput(other, job.getSpec(), SharingRules.listSplitIds(job));
+    if (input.isPresent() || !SharingRules.needsFixedShards(context.sink())) {
+      return input.map(name -> describeReplay(writer, name));
+    }
+    if (writer.isRecorded()
+        && other.shardCount() == context.sink().getShardCount()
+        && writer.record().getShardIndex() != claim.shardIndex()) {
+      return Optional.of(SharingRules.describeShardOrderConflict(other, job.getSpec()));
+    }
+    return context
+        .rules()
+        .findShardConflict(
+            other,
+            job.getSpec(),
+            SharingRules.countSplitRanges(job),
+            context.sink(),
+            context.adoption().getRowsMoved());
+  }
+
+  /** Two sinks of one log have the same sequences, so their progress shows any common row. */
+  private Optional<String> findRepeatedRows(TableWriter writer, List<VnodeProgress> start)
+      throws SQLException {
+    if (writer.hasMoved() || !writer.progressTable().isReadable()) {
+      return Optional.empty();
+    }
+    if (!writer.hasEnded()) {
+      return Optional.of(
+          "%s already writes table %s, which would get each row twice"
+              .formatted(writer.describeSink(), location.table()));
+    }
+    Map<Integer, VnodeProgress> startByVnode =
+        new HashMap<>(Maps.uniqueIndex(start, VnodeProgress::vnode));
+    readProgress(claim.sinkId(), location.progressTable())
+        .forEach(own -> startByVnode.put(own.vnode(), own));
+    for (VnodeProgress written : readProgress(writer.getSinkId(), writer.progressTable().name())) {
+      VnodeProgress own = startByVnode.get(written.vnode());
+      if (own != null && !own.isMissing() && own.nextSequence() < written.nextSequence()) {
+        return Optional.of(
+            "this sink would replay rows into table %s: it starts at sequence %d of vnode %d, and %s has written the rows below %d"
+                .formatted(
+                    location.table(),
+                    own.nextSequence(),
+                    own.vnode(),
+                    writer.describeSink(),
+                    written.nextSequence()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<VnodeProgress> readProgress(SinkId sinkId, TableName table) throws SQLException {
+    return ProgressStore.readAllProgress(
+        location.connection(),
+        "(SELECT * FROM %s WHERE sink_id = '%s') selected".formatted(table, sinkId));
+  }
+
+  /** The offsets in a record may be outdated, so its job counts as reading all of its input. */
+  private Optional<SharingRules.OtherWriter> findOtherWriter(TableWriter writer)
+      throws SQLException, SinkException {
+    Optional<JobRecord> known = context.catalog().findJob(writer.record().getLogId());
+    boolean isWriting = known.isEmpty() || !(writer.hasEnded() || writer.hasMoved());
+    return (known.isPresent() ? known : readRecordedJob(location.connection(), writer))
+        .map(
+            other ->
+                new SharingRules.OtherWriter(
+                    other,
+                    isWriting,
+                    writer.record().getShardCount(),
+                    "table " + location.table()));
+  }
+
+  private String describeReplay(TableWriter writer, String input) {
+    return "job %s would replay %s into table %s, which %s fills or has filled from that input. Choose other input or another table, unless the table does not have those rows or is to get them again"
+        .formatted(job.getSpec().getName(), input, location.table(), writer.describeSink());
+  }
+}

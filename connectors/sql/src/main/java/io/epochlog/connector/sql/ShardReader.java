@@ -1,0 +1,56 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TargetHistory;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads the catalog and the tables of one sink's shards, and creates nothing there. */
+public interface ShardReader {
+  /** A table, with its schema, and the role's privileges on it. */
+  record FoundTable(TableName name, boolean isReadable, boolean isWritable) {}
+
+  /** Opens a connection in auto-commit mode, unless the shard's database does not exist. */
+  Optional<Connection> openConnection(int shardIndex) throws SQLException, SinkException;
+
+  /** Returns no column if {@code table} is missing. */
+  List<TableColumn> describeTable(Connection connection, TableName table) throws SQLException;
+
+  /** Returns {@code table} with the schema in which it is found, or would be created. */
+  TableName qualifyName(Connection connection, TableName table) throws SQLException;
+
+  /** Returns the tables called {@code name} in all schemas. */
+  List<FoundTable> findTables(Connection connection, String name) throws SQLException;
+
+  /** Returns {@code ownTable} if it exists, and the other progress tables of all schemas. */
+  List<FoundTable> listProgressTables(Connection connection, TableName ownTable)
+      throws SQLException;
+
+  /** Implements {@link TargetHistory#tableIds}. A missing table has none. */
+  List<String> listTableIds(Connection connection, TableName table) throws SQLException;
+
+  /** Returns whether a trigger or a rule of an existing table may have written rows elsewhere. */
+  boolean mayRedirectRows(Connection connection, TableName table) throws SQLException;
+
+  /** Returns whether an existing table has a row, or may have one that the role does not see. */
+  default boolean mayHaveRows(Connection connection, TableName table) throws SQLException {
+    return Statements.hasRow(connection, "SELECT 1 FROM " + table);
+  }
+
+  /** Returns whether the role may not read all rows of an existing table. */
+  default boolean hidesRows(Connection connection, TableName table) throws SQLException {
+    return false;
+  }
+
+  /** Returns {@code table}, or its lower-case spelling if only that exists. */
+  default TableName resolveName(Connection connection, TableName table) throws SQLException {
+    TableName lowerCase = table.toLowerCase();
+    return !lowerCase.equals(table)
+            && describeTable(connection, table).isEmpty()
+            && !describeTable(connection, lowerCase).isEmpty()
+        ? lowerCase
+        : table;
+  }
+}

@@ -1,0 +1,473 @@
+package io.epochlog.connector.sql;
+
+import com.google.common.base.Strings;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.TableAdoption;
+import io.epochlog.rpc.proto.WriterRecord;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Makes a claim's sink a recorded writer of its table, before the sink stores progress there.
+ *
+ * <p>The checks read files and call the coordinator, so they run without a lock. One transaction
+ * then locks the table's records, fences the ended writers, verifies that the checked facts still
+ * hold, takes over the key table and stores the record. Below feature level 0.4 the claim has no
+ * {@link OwnershipContext}: it fences and takes over in the same way, but records and compares
+ * nothing.
+ */
+final class TableOwnership {
+  private static final int MAX_ATTEMPT_COUNT = 5;
+
+  /** A table or a schema was dropped or renamed between two statements. */
+  private static final Set<String> MISSING_OBJECT_STATES = Set.of("42P01", "3F000");
+
+  /** Another log whose rows the table may have. */
+  record OtherLog(LogId logId, boolean hasEnded) {}
+
+  /** What a decision depends on, and another sink can change. */
+  private record Facts(
+      boolean isTableEmpty, boolean hasOwnProgress, Map<WriterRecord, Boolean> commitsByRecord) {}
+
+  private final SqlSession session;
+  private final TargetLocation location;
+  private final Connection connection;
+  private final SqlSinkOptions options;
+  private final SinkClaim claim;
+  private final WriterRows rows;
+  private final TableAdoption adoption;
+
+  TableOwnership(
+      SqlSession session, TargetLocation location, SqlSinkOptions options, SinkClaim claim) {
+    this.session = session;
+    this.location = location;
+    this.connection = location.connection();
+    this.options = options;
+    this.claim = claim;
+    rows = new WriterRows(connection, location.progressTable());
+    adoption =
+        claim
+            .ownershipContext()
+            .map(OwnershipContext::adoption)
+            .orElse(TableAdoption.getDefaultInstance());
+  }
+
+  /**
+   * Records the sink, unless its record is current. Both tables exist.
+   *
+   * @param start the progress that stands in for the sink's own
+   * @param wasAccepted whether the coordinator has accepted a claim of this shard before
+   * @throws SinkException of kind {@code REJECTED} if the sink may not write the table
+   */
+  void acquireTable(List<VnodeProgress> start, boolean wasAccepted)
+      throws SQLException, SinkException {
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+      try {
+        List<WriterRows.Row> ownRows = readOwnRows();
+        if (isCurrent(ownRows) || tryAcquireTable(ownRows, start, wasAccepted)) {
+          return;
+        }
+      } catch (SQLException e) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || !MISSING_OBJECT_STATES.contains(String.valueOf(e.getSQLState()))) {
+          throw e;
+        }
+      }
+      if (!connection.getAutoCommit()) {
+        connection.rollback();
+        connection.setAutoCommit(true);
+      }
+    }
+    throw new SinkException(
+        SinkException.Kind.RETRYABLE,
+        "the writers of table %s changed during the claim".formatted(location.table()),
+        null);
+  }
+
+  /**
+   * Follows the claim of the vnodes. A takeover that has missed their new progress row has fenced
+   * the record, and the lock makes every later one see that row.
+   */
+  void confirmClaim() throws SQLException, SinkException {
+    if (claim.ownershipContext().isEmpty()) {
+      return;
+    }
+    // SQLite gives a table its id only here.
+    session.identifyStore(location.table(), location.progressTable());
+    // One reader of each shard keeps the recorded offsets recent.
+    int firstVnode =
+        new VnodeRange(0, claim.ownershipContext().get().job().getVnodeCount())
+            .getPart(claim.shardIndex(), options.shardCount())
+            .start();
+    Optional<JobRecord> job =
+        claim.vnodes().start() == firstVnode ? Optional.of(fetchJob()) : Optional.empty();
+    beginTransaction();
+    List<WriterRows.Row> ownRows = readOwnRows();
+    if (ownRows.isEmpty() || ownRows.getFirst().isFenced()) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "the sink's record in %s changed during the claim".formatted(location.progressTable()),
+          null);
+    }
+    WriterRows.Row own = ownRows.getFirst();
+
+    WriterRecord.Builder confirmed = own.record().toBuilder().setClaimed(true);
+    List<String> tableIds = location.listTableIds(location.table());
+    if (confirmed.getTableIdsCount() == 0
+        || !Collections.disjoint(tableIds, confirmed.getTableIdsList())) {
+      confirmed.clearTableIds().addAllTableIds(tableIds);
+    }
+    if (!confirmed.build().equals(own.record())) {
+      rows.writeRecord(own.index(), confirmed.build());
+    }
+    if (job.isPresent() && computeDigest(job.get()) == own.record().getInputDigest()) {
+      rows.writeInput(claim.sinkId(), job.get());
+    }
+    connection.setAutoCommit(true);
+  }
+
+  /**
+   * Returns the other logs that are recorded as writers of the table. Runs between transactions.
+   */
+  List<OtherLog> listOtherLogs() throws SQLException, SinkException {
+    Map<String, Boolean> endedByLogId = new TreeMap<>();
+    for (TableWriter writer : new TableWriters(location, fetchKnownSinks()).getWriters()) {
+      if (!writer.belongsTo(claim.logId()) && !writer.record().getLogId().isEmpty()) {
+        endedByLogId.merge(
+            writer.record().getLogId(),
+            writer.hasEnded() || writer.hasMoved(),
+            Boolean::logicalAnd);
+      }
+    }
+    return endedByLogId.entrySet().stream()
+        .map(entry -> new OtherLog(LogId.parse(entry.getKey()), entry.getValue()))
+        .toList();
+  }
+
+  private List<WriterRows.Row> readOwnRows() throws SQLException {
+    return claim.ownershipContext().isEmpty() ? List.of() : rows.readRows(claim.sinkId());
+  }
+
+  private boolean isCurrent(List<WriterRows.Row> ownRows) throws SQLException, SinkException {
+    if (claim.ownershipContext().isEmpty()) {
+      return (claim.predecessors().isEmpty() && !options.keyOrder().keepsDeletedKeys())
+          || location.hasProgress(claim);
+    }
+    if (ownRows.isEmpty() || allowsReplay(ownRows)) {
+      return false;
+    }
+    if (ownRows.getFirst().isFenced()) {
+      throw InputCheck.createStop(
+          claim,
+          "another sink has taken over table %s, which had no row of this sink, or its key table. It may write the same input, so remove one of the two sinks"
+              .formatted(location.table()),
+          SharingRules.REPLAY_OPTION);
+    }
+    OwnershipContext context = claim.ownershipContext().get();
+    WriterRecord record = ownRows.getFirst().record();
+    return findKeyTableChoice(ownRows).isEmpty()
+        && record.getVersionSignature().equals(options.getVersionSignature())
+        && hasSameName(record)
+        && (record.getTableIdsCount() == 0 || hasSameId(record))
+        && record.getProgressTableIdsList().equals(location.listTableIds(location.progressTable()))
+        && (record.getInputDigest()
+                == OwnershipContext.computeInputDigest(context.job(), context.splitCount())
+            || record.getInputDigest() == computeDigest(fetchJob()));
+  }
+
+  /** Returns false if another reader or sink has changed the facts in the meantime. */
+  private boolean tryAcquireTable(
+      List<WriterRows.Row> ownRows, List<VnodeProgress> start, boolean wasAccepted)
+      throws SQLException, SinkException {
+    KnownSinks knownSinks = fetchKnownSinks();
+    Optional<JobRecord> job =
+        claim.ownershipContext().isEmpty() ? Optional.empty() : Optional.of(fetchJob());
+    TableWriters writers = new TableWriters(location, knownSinks);
+    Facts facts = readFacts(writers);
+    KeyTableTakeover takeover =
+        new KeyTableTakeover(location, options, claim, writers, findKeyTableChoice(ownRows));
+    Set<TableWriter> fenced = new LinkedHashSet<>();
+    KeyTableTakeover.Decision decision;
+    try {
+      // A sink with progress and no record is that of an earlier release, whose checks it has
+      // passed.
+      if (job.isPresent()
+          && !allowsReplay(ownRows)
+          && !(ownRows.isEmpty() && facts.hasOwnProgress())) {
+        fenced.addAll(
+            checkWriters(
+                writers,
+                new InputCheck(location, claim, job.get(), facts.isTableEmpty()),
+                start,
+                wasAccepted || !ownRows.isEmpty()));
+      }
+      decision = decideKeyTable(takeover, ownRows, facts);
+    } catch (SinkException stop) {
+      if (ownRows.equals(readOwnRows()) && facts.hasOwnProgress() == location.hasProgress(claim)) {
+        throw stop;
+      }
+      return false;
+    }
+    writers.getWriters().stream().filter(TableWriter::hasEnded).forEach(fenced::add);
+    if (decision instanceof KeyTableTakeover.Adopted adopted) {
+      takeover.findOwner(adopted.table()).ifPresent(fenced::add);
+    }
+    fenced.removeIf(writer -> writer.getSinkId().equals(claim.sinkId()));
+
+    beginTransaction();
+    ProgressFence fence = new ProgressFence(session, connection);
+    for (TableWriter writer : fenced) {
+      if (writer.state() != TableWriter.State.FENCED) {
+        fence.fenceSink(writer.getSinkId(), writer.progressTable());
+      }
+    }
+    if (!ownRows.equals(readOwnRows())
+        || !facts.equals(readFacts(new TableWriters(location, knownSinks)))
+        || (decision instanceof KeyTableTakeover.Adopted adopted
+            && !location.isListed(adopted.table()))) {
+      return false;
+    }
+    takeover.applyDecision(session, decision);
+    if (job.isPresent()) {
+      if (allowsReplay(ownRows)) {
+        fence.liftFence(claim.sinkId(), location.progressTable());
+      }
+      WriterRecord.Builder record = createRecord(job.get(), ownRows, decision);
+      addLineage(record, writers, facts.isTableEmpty() ? fenced : Set.of());
+      rows.writeInput(claim.sinkId(), job.get());
+      rows.writeRecord(selectIndex(ownRows), record.build());
+    }
+    connection.setAutoCommit(true);
+    return true;
+  }
+
+  /** Returns the writers that must be fenced. */
+  private List<TableWriter> checkWriters(
+      TableWriters writers, InputCheck check, List<VnodeProgress> start, boolean wasAccepted)
+      throws SQLException, SinkException {
+    List<TableWriter> others = new ArrayList<>(writers.getWriters());
+    others.removeIf(this::isContinued);
+    Optional<TableWriter> continued =
+        writers.getWriters().stream()
+            .filter(writer -> isContinued(writer) && !writer.hasMoved())
+            .findFirst();
+    if (continued.isPresent()) {
+      Optional<JobRecord> accepted = InputCheck.readRecordedJob(connection, continued.get());
+      return accepted.isPresent() ? check.checkAddedInput(others, accepted.get()) : List.of();
+    }
+    // A sink that continues in a copy of its table finds its own rows there.
+    boolean mayFindOwnRows =
+        wasAccepted
+            || claim.predecessors().stream()
+                .anyMatch(predecessor -> predecessor.kind().isReplaced())
+            || others.stream().anyMatch(writer -> writer.belongsTo(claim.logId()));
+    if (!mayFindOwnRows) {
+      others.addAll(writers.listPossibleWriters());
+    }
+    List<TableWriter> displaced = check.checkNewWriter(others, start);
+    Optional<String> unrecorded =
+        mayFindOwnRows ? Optional.empty() : writers.findUnrecordedRows(options);
+    if (unrecorded.isPresent()) {
+      throw InputCheck.createStop(
+          claim,
+          "table %s %s, so this sink might write its rows again. Choose another table, unless this one lacks the job's input or is to get it again"
+              .formatted(location.table(), unrecorded.get()),
+          SharingRules.REPLAY_OPTION);
+    }
+    return displaced;
+  }
+
+  private KeyTableTakeover.Decision decideKeyTable(
+      KeyTableTakeover takeover, List<WriterRows.Row> ownRows, Facts facts)
+      throws SQLException, SinkException {
+    Optional<WriterRecord> own = ownRows.stream().findFirst().map(WriterRows.Row::record);
+    if (facts.hasOwnProgress()) {
+      return own.isEmpty()
+          ? new KeyTableTakeover.Unchanged()
+          : takeover.decideForMovedSink(!own.get().getVersionSignature().isEmpty());
+    }
+    boolean isDecided = own.isPresent() && !own.get().getClaimed() && isSameTable(own.get());
+    return isDecided
+        ? new KeyTableTakeover.Unchanged()
+        : takeover.decideForNewSink(facts.isTableEmpty());
+  }
+
+  private WriterRecord.Builder createRecord(
+      JobRecord job, List<WriterRows.Row> ownRows, KeyTableTakeover.Decision decision)
+      throws SQLException {
+    TableName table = location.table();
+    return WriterRecord.newBuilder()
+        .setSinkId(claim.sinkId().toString())
+        .setSinkName(claim.ownershipContext().orElseThrow().sink().getName())
+        .setLogId(claim.logId().toString())
+        .setJobName(job.getSpec().getName())
+        .setShardIndex(claim.shardIndex())
+        .setShardCount(options.shardCount())
+        .setSchemaName(
+            Objects.equals(table.schema(), location.progressTable().schema())
+                ? ""
+                : Strings.nullToEmpty(table.schema()))
+        .setTableName(table.name())
+        .addAllTableIds(location.listTableIds(table))
+        .setProgressTableName(location.progressTable().name())
+        .addAllProgressTableIds(location.listTableIds(location.progressTable()))
+        .setClaimed(location.hasProgress(claim))
+        .setInputDigest(computeDigest(job))
+        // A reader with an outdated assignment must not make an applied statement pending again.
+        .setAdoption(
+            allowsReplay(ownRows) || findKeyTableChoice(ownRows).isPresent()
+                ? adoption
+                : getApplied(ownRows))
+        .setVersionSignature(options.getVersionSignature())
+        .setKeyTableCopied(
+            decision instanceof KeyTableTakeover.Adopted adopted
+                ? adopted.isCopied()
+                : !ownRows.isEmpty() && ownRows.getFirst().record().getKeyTableCopied());
+  }
+
+  /**
+   * Lists the table's other writers, so that they stay its writers once it has another name or id.
+   *
+   * @param obsolete the writers of which the table has no row, and will get none
+   */
+  private void addLineage(
+      WriterRecord.Builder record, TableWriters writers, Set<TableWriter> obsolete)
+      throws SQLException {
+    Set<String> earlierIds = new TreeSet<>();
+    Set<String> obsoleteIds = new TreeSet<>();
+    long maxOrdinal = 0;
+    for (TableWriter writer : writers.getWriters()) {
+      (obsolete.contains(writer) ? obsoleteIds : earlierIds).add(writer.record().getSinkId());
+      obsoleteIds.addAll(writer.record().getObsoleteSinkIdsList());
+      maxOrdinal = Math.max(maxOrdinal, writer.record().getOrdinal());
+    }
+    boolean mayBeCopy = writers.getWriters().isEmpty() && location.hasRows();
+    for (TableWriter writer : writers.listOtherWriters()) {
+      maxOrdinal = Math.max(maxOrdinal, writer.record().getOrdinal());
+      if (mayBeCopy && isContinued(writer)) {
+        earlierIds.addAll(writer.record().getEarlierSinkIdsList());
+      }
+    }
+    obsoleteIds.removeAll(earlierIds);
+    earlierIds.remove(record.getSinkId());
+    obsoleteIds.remove(record.getSinkId());
+    record
+        .setOrdinal(maxOrdinal + 1)
+        .addAllEarlierSinkIds(earlierIds)
+        .addAllObsoleteSinkIds(obsoleteIds);
+  }
+
+  /** Returns the index of the sink's record of this table, or an unused one. */
+  private int selectIndex(List<WriterRows.Row> ownRows) throws SQLException {
+    int minIndex = WriterRows.INPUT_INDEX;
+    for (WriterRows.Row row : ownRows) {
+      if (isSameTable(row.record())) {
+        return row.index();
+      }
+      minIndex = Math.min(minIndex, row.index());
+    }
+    return minIndex - 1;
+  }
+
+  private boolean isSameTable(WriterRecord record) throws SQLException {
+    return hasSameId(record)
+        || (hasSameName(record)
+            && TableWriters.isIdOutdated(location, record, location.progressTable()));
+  }
+
+  private boolean hasSameId(WriterRecord record) throws SQLException {
+    return !Collections.disjoint(record.getTableIdsList(), location.listTableIds(location.table()));
+  }
+
+  private boolean hasSameName(WriterRecord record) {
+    return WriterRows.getTable(record, location.progressTable()).equals(location.table());
+  }
+
+  /** Returns whether {@code writer} is this sink, or one after whose last row it has started. */
+  private boolean isContinued(TableWriter writer) {
+    return writer.getSinkId().equals(claim.sinkId()) || claim.hasReplaced(writer.getSinkId());
+  }
+
+  /** Each statement of the operator applies once in each shard. */
+  private boolean allowsReplay(List<WriterRows.Row> ownRows) {
+    return adoption.getReplayPermitCount() > getApplied(ownRows).getReplayPermitCount();
+  }
+
+  private Optional<String> findKeyTableChoice(List<WriterRows.Row> ownRows) {
+    return adoption.getKeyTableChoiceCount() > getApplied(ownRows).getKeyTableChoiceCount()
+        ? Optional.of(adoption.getKeyTable())
+        : Optional.empty();
+  }
+
+  private static TableAdoption getApplied(List<WriterRows.Row> ownRows) {
+    return ownRows.isEmpty()
+        ? TableAdoption.getDefaultInstance()
+        : ownRows.getFirst().record().getAdoption();
+  }
+
+  private Facts readFacts(TableWriters writers) throws SQLException {
+    return new Facts(
+        location.isEmpty(),
+        location.hasProgress(claim),
+        writers.getWriters().stream()
+            .collect(
+                Collectors.toMap(
+                    TableWriter::record, TableWriter::mayHaveCommitted, Boolean::logicalOr)));
+  }
+
+  private void beginTransaction() throws SQLException {
+    connection.setAutoCommit(false);
+    session.lockWriterRecords(location.table());
+  }
+
+  private KnownSinks fetchKnownSinks() throws SinkException {
+    return claim.ownershipContext().isPresent()
+        ? KnownSinks.fromCatalog(claim.ownershipContext().get().catalog().listJobs(), options)
+        : KnownSinks.fromClaim(claim, options);
+  }
+
+  private JobRecord fetchJob() throws SinkException {
+    return claim
+        .ownershipContext()
+        .orElseThrow()
+        .catalog()
+        .findJob(claim.logId().toString())
+        .filter(
+            job ->
+                job.getTargetsList().stream()
+                    .anyMatch(
+                        target ->
+                            !target.hasLastEpoch()
+                                && target.getSinkId().equals(claim.sinkId().toString())
+                                && target
+                                    .getSpec()
+                                    .getConnector()
+                                    .equals(claim.ownershipContext().get().sink().getConnector())))
+        .orElseThrow(
+            () ->
+                new SinkException(
+                    SinkException.Kind.FENCED, "the sink has been updated or removed", null));
+  }
+
+  private static long computeDigest(JobRecord job) {
+    return OwnershipContext.computeInputDigest(job.getSpec(), job.getSplitsCount());
+  }
+}

@@ -1,0 +1,61 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.rpc.proto.WriterRecord;
+
+/**
+ * A sink that writes or has written some table of a store.
+ *
+ * @param record is derived from the cluster's catalog unless {@code isRecorded}
+ * @param progressTable the table that has the sink's progress and its record
+ * @param mayHaveCommitted whether the sink may have committed rows in this store
+ * @param state what is known of its readers
+ * @param hasMoved whether an update has given the sink another table since
+ */
+record TableWriter(
+    WriterRecord record,
+    boolean isRecorded,
+    ShardReader.FoundTable progressTable,
+    boolean mayHaveCommitted,
+    State state,
+    boolean hasMoved) {
+  /** Whether a sink can still commit. */
+  enum State {
+    /** It is a sink of this cluster. */
+    PRESENT,
+    /** This cluster does not know it, so it may be a sink of another one. */
+    UNKNOWN,
+    /** It was removed, and a commit may still be in flight. */
+    ENDED,
+    /** The store refuses its commits. */
+    FENCED
+  }
+
+  SinkId getSinkId() {
+    return SinkId.parse(record.getSinkId());
+  }
+
+  boolean hasEnded() {
+    return state == State.ENDED || state == State.FENCED;
+  }
+
+  boolean hasVersions() {
+    return !record.getVersionSignature().isEmpty();
+  }
+
+  boolean belongsTo(LogId logId) {
+    return record.getLogId().equals(logId.toString());
+  }
+
+  TableName getTable() {
+    return WriterRows.getTable(record, progressTable.name());
+  }
+
+  String describeSink() {
+    return record.getJobName().isEmpty()
+        ? "sink " + record.getSinkId()
+        : "sink %s of job %s (sink id %s)"
+            .formatted(record.getSinkName(), record.getJobName(), record.getSinkId());
+  }
+}

@@ -1,0 +1,115 @@
+package io.epochlog.connector.sql;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.RecordingSink;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TargetRecord;
+import io.epochlog.rpc.proto.WriterRecord;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads a sink's tables for the command line. It fails at the first shard that it cannot read. */
+record TargetInspector(SqlSinkOptions options, ShardReader reader) {
+  private static final Duration SCAN_TIMEOUT = Duration.ofMinutes(30);
+
+  private interface ShardVisitor {
+    void visitShard(int shardIndex, TargetLocation location) throws SQLException;
+  }
+
+  /** Implements {@link RecordingSink#readWriters}. */
+  RecordingSink.RecordedWriters readWriters(List<JobRecord> catalog) throws SinkException {
+    KnownSinks knownSinks = KnownSinks.fromCatalog(catalog, options);
+    Set<SinkId> sinkIds = new HashSet<>();
+    Set<SinkId> otherSinkIds = new HashSet<>();
+    Map<SinkId, JobRecord> foreignJobs = new LinkedHashMap<>();
+    List<String> unrecordedRows = new ArrayList<>();
+    visitShards(
+        (_, location) -> {
+          TableWriters writers = new TableWriters(location, knownSinks);
+          writers.listOtherWriters().forEach(writer -> otherSinkIds.add(writer.getSinkId()));
+          boolean isEmpty = location.isEmpty();
+          for (TableWriter writer :
+              Iterables.concat(writers.getWriters(), writers.listPossibleWriters())) {
+            sinkIds.add(writer.getSinkId());
+            if (!isEmpty
+                && writer.mayHaveCommitted()
+                && !knownSinks.containsSink(writer.record().getSinkId())) {
+              InputCheck.readRecordedJob(location.connection(), writer)
+                  .ifPresent(
+                      job -> foreignJobs.put(writer.getSinkId(), addTarget(job, writer.record())));
+            }
+          }
+          writers.findUnrecordedRows(options).ifPresent(unrecordedRows::add);
+        });
+    return new RecordingSink.RecordedWriters(
+        sinkIds,
+        Sets.union(sinkIds, otherSinkIds),
+        List.copyOf(foreignJobs.values()),
+        unrecordedRows.stream().findFirst());
+  }
+
+  /** Implements {@link Sink#findMisplacedRow} for a table with the column {@code _vnode}. */
+  Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
+    List<String> problems = new ArrayList<>();
+    visitShards(
+        (shardIndex, location) -> {
+          VnodeRange range =
+              new VnodeRange(0, vnodeCount).getPart(shardIndex, options.shardCount());
+          String condition =
+              "%1$s < %2$d OR %1$s >= %3$d"
+                  .formatted(TargetLocation.VNODE_COLUMN_NAME, range.start(), range.end());
+          location.connection().setNetworkTimeout(Runnable::run, (int) SCAN_TIMEOUT.toMillis());
+          if (problems.isEmpty()
+              && location.hasVnodeColumn()
+              && Statements.hasRow(
+                  location.connection(),
+                  "SELECT 1 FROM %s WHERE %s".formatted(location.table(), condition))) {
+            problems.add(
+                "shard %d has rows of other shards in table %s: those with %s"
+                    .formatted(shardIndex, location.table(), condition));
+          }
+        });
+    return problems.stream().findFirst();
+  }
+
+  private void visitShards(ShardVisitor visitor) throws SinkException {
+    for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
+      try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
+        if (connection != null) {
+          visitor.visitShard(
+              shardIndex, TargetLocation.resolveLocation(reader, connection, options));
+        }
+      } catch (SQLException e) {
+        throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
+      }
+    }
+  }
+
+  /** The target counts as ended, because a sink can take over its key table by fencing it. */
+  private static JobRecord addTarget(JobRecord job, WriterRecord writer) {
+    return job.toBuilder()
+        .addTargets(
+            TargetRecord.newBuilder()
+                .setSinkId(writer.getSinkId())
+                .setLastEpoch(Long.MAX_VALUE)
+                .setSpec(
+                    SinkSpec.newBuilder()
+                        .setName(writer.getSinkName())
+                        .setShardCount(writer.getShardCount())))
+        .build();
+  }
+}

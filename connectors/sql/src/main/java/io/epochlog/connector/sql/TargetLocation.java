@@ -1,0 +1,75 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.client.connector.SinkClaim;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A sink's table and its progress table in one shard, each with its schema. Both may be missing.
+ */
+record TargetLocation(
+    ShardReader reader, Connection connection, TableName table, TableName progressTable) {
+  static final String VNODE_COLUMN_NAME = "_vnode";
+
+  static TargetLocation resolveLocation(
+      ShardReader reader, Connection connection, SqlSinkOptions options) throws SQLException {
+    TableName table = reader.resolveName(connection, options.table());
+    TableName progressTable =
+        options.progressTable() == null
+            ? new TableName(table.schema(), ProgressStore.DEFAULT_TABLE_NAME)
+            : reader.resolveName(connection, options.progressTable());
+    return new TargetLocation(
+        reader,
+        connection,
+        reader.qualifyName(connection, table),
+        reader.qualifyName(connection, progressTable));
+  }
+
+  boolean hasTable(TableName name) throws SQLException {
+    return !reader.describeTable(connection, name).isEmpty();
+  }
+
+  /** Is {@link #hasTable} for a schema that the role may not use. */
+  boolean isListed(TableName name) throws SQLException {
+    return reader.findTables(connection, name.name()).stream()
+        .anyMatch(found -> found.name().mayEqual(name));
+  }
+
+  List<String> listTableIds(TableName name) throws SQLException {
+    return reader.listTableIds(connection, name);
+  }
+
+  boolean hasProgress(SinkClaim claim) throws SQLException {
+    return hasTable(progressTable)
+        && new ProgressStore(connection, progressTable, claim).readHistory().isPresent();
+  }
+
+  boolean hasCommittedRows(SinkClaim claim) throws SQLException {
+    return new ProgressStore(connection, progressTable, claim)
+        .readHistory()
+        .filter(ProgressStore.History::hasCommittedRows)
+        .isPresent();
+  }
+
+  boolean hasRows() throws SQLException {
+    return hasTable(table) && reader.mayHaveRows(connection, table);
+  }
+
+  /** Returns whether it is certain that no row that was written to the table remains anywhere. */
+  boolean isEmpty() throws SQLException {
+    return !hasTable(table)
+        || !(reader.mayRedirectRows(connection, table) || reader.mayHaveRows(connection, table));
+  }
+
+  boolean hasVnodeColumn() throws SQLException {
+    return reader.describeTable(connection, table).stream()
+        .anyMatch(column -> column.name().equals(VNODE_COLUMN_NAME));
+  }
+
+  /** Returns whether {@code other} is the progress table, or is in the schema of the table. */
+  boolean isAdjacent(TableName other) {
+    return other.equals(progressTable) || Objects.equals(other.schema(), table.schema());
+  }
+}

@@ -1,0 +1,109 @@
+package io.epochlog.connector.sql;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.WriterRecord;
+import java.sql.Connection;
+import java.sql.SQLDataException;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The records of sinks in one progress table. They are stored there because every sink's role may
+ * write that table, and every backup has it.
+ *
+ * <p>The {@code sink_id} of these rows is {@link #PREFIX} and the sink's id, both vnodes are one
+ * negative index, and {@code positions} is a message. Index -1 has the job's input as a {@link
+ * JobRecord}. Each lower index has the {@link WriterRecord} of one table of the sink.
+ */
+record WriterRows(Connection connection, TableName table) {
+  static final String PREFIX = "writer/";
+  static final int INPUT_INDEX = -1;
+
+  /** One {@link WriterRecord}. */
+  record Row(int index, WriterRecord record, boolean isFenced) {}
+
+  /** Returns the table of {@code record}, which is stored in {@code progressTable}. */
+  static TableName getTable(WriterRecord record, TableName progressTable) {
+    return new TableName(
+        record.getSchemaName().isEmpty() ? progressTable.schema() : record.getSchemaName(),
+        record.getTableName());
+  }
+
+  List<Row> readAllRows() throws SQLException {
+    return readRows("sink_id LIKE ?", PREFIX + "%");
+  }
+
+  /** Returns the records of one sink, newest first. */
+  List<Row> readRows(SinkId sinkId) throws SQLException {
+    return readRows("sink_id = ?", PREFIX + sinkId);
+  }
+
+  private List<Row> readRows(String filter, String parameter) throws SQLException {
+    return Statements.queryRows(
+            connection,
+            "SELECT start_vnode, positions, generation FROM %s WHERE %s AND start_vnode < %d"
+                .formatted(table, filter, INPUT_INDEX),
+            row ->
+                new Row(
+                    row.getInt(1),
+                    parseMessage(WriterRecord.parser(), row.getBytes(2)),
+                    row.getLong(3) >= ProgressFence.FENCED_GENERATION),
+            parameter)
+        .stream()
+        .sorted(Comparator.comparingLong(row -> -row.record().getOrdinal()))
+        .toList();
+  }
+
+  Optional<JobRecord> readInput(SinkId sinkId) throws SQLException {
+    return Statements.queryRows(
+            connection,
+            "SELECT positions FROM %s WHERE sink_id = ? AND start_vnode = %d"
+                .formatted(table, INPUT_INDEX),
+            row -> parseMessage(JobRecord.parser(), row.getBytes(1)),
+            PREFIX + sinkId)
+        .stream()
+        .findFirst();
+  }
+
+  /** Stores the source options and the offsets of {@code job}. */
+  void writeInput(SinkId sinkId, JobRecord job) throws SQLException {
+    writeRow(sinkId, INPUT_INDEX, job.toBuilder().clearTargets().build().toByteArray());
+  }
+
+  void writeRecord(int index, WriterRecord record) throws SQLException {
+    writeRow(SinkId.parse(record.getSinkId()), index, record.toByteArray());
+  }
+
+  private void writeRow(SinkId sinkId, int index, byte[] message) throws SQLException {
+    Statements.executeUpdate(
+        connection,
+        """
+        INSERT INTO %s (sink_id, start_vnode, end_vnode, generation, commit_count, last_epoch,
+          sequence_sum, initial_column_count, format_version, positions)
+        VALUES (?, ?, ?, 0, 0, 0, 0, 0, %d, ?)
+        ON CONFLICT (sink_id, start_vnode) DO UPDATE SET positions = excluded.positions
+        """
+            .formatted(table, ProgressRow.FORMAT_VERSION),
+        PREFIX + sinkId,
+        index,
+        index,
+        message);
+  }
+
+  private <T> T parseMessage(Parser<T> parser, byte[] bytes) throws SQLException {
+    try {
+      return parser.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new SQLDataException(
+          "a row of %s whose sink_id starts with %s is malformed; restore or delete it"
+              .formatted(table, PREFIX),
+          "22000",
+          e);
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.epochlog.testing;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.TableAdoption;
+import io.epochlog.rpc.proto.TargetRecord;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The jobs and sinks of one cluster, as a claim sees them. A job's input is a list of split ids.
+ */
+public final class FakeCatalog implements OwnershipContext.Catalog {
+  private static final String SOURCE_TYPE = "splits";
+  private static final int VNODE_COUNT = 4;
+  private static final SharingRules RULES =
+      new SharingRules(new ConnectorRegistry(List.of(new SplitSourceFactory()), List.of()));
+
+  private static final class SplitSourceFactory implements SourceFactory {
+    @Override
+    public String getType() {
+      return SOURCE_TYPE;
+    }
+
+    @Override
+    public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private final List<FakeJob> jobs = new ArrayList<>();
+  private long version;
+
+  /** Adds a job without a sink. */
+  public FakeJob submitJob(Schema schema, String... splitIds) {
+    FakeJob job = new FakeJob(schema, List.of(splitIds));
+    jobs.add(job);
+    return job;
+  }
+
+  @Override
+  public List<JobRecord> listJobs() {
+    return jobs.stream().map(job -> job.record.build()).toList();
+  }
+
+  @Override
+  public Optional<JobRecord> findJob(String logId) {
+    return listJobs().stream().filter(job -> job.getLogId().equals(logId)).findFirst();
+  }
+
+  /** A job with at most one present sink. */
+  public final class FakeJob {
+    private final JobRecord.Builder record =
+        JobRecord.newBuilder().setLogId(UUID.randomUUID().toString());
+    private final Schema schema;
+    private final int rangeCount;
+    private final List<PredecessorSink> replacedSinks = new ArrayList<>();
+    private TableAdoption.Builder adoption = TableAdoption.newBuilder();
+    private long generation;
+
+    private FakeJob(Schema schema, List<String> splitIds) {
+      this.schema = schema;
+      rangeCount = splitIds.size();
+      record
+          .getSpecBuilder()
+          .setName("job" + jobs.size())
+          .setVnodeCount(VNODE_COUNT)
+          .setSchema(Schemas.toMessage(schema))
+          .getSourceBuilder()
+          .setConnector(ConnectorOptions.create(SOURCE_TYPE, Path.of("/")).toSpec());
+      splitIds.forEach(this::addSplit);
+    }
+
+    /** Adds input, as {@code job update} does. */
+    public void addSplit(String splitId) {
+      VnodeRange vnodes =
+          new VnodeRange(0, VNODE_COUNT).getPart(record.getSplitsCount() % rangeCount, rangeCount);
+      record.addSplitsBuilder().setSplitId(splitId).setVnodes(VnodeRanges.toMessage(vnodes));
+    }
+
+    /** Adds the present sink. */
+    public FakeJob addSink(ConnectorOptions options) {
+      adoption = TableAdoption.newBuilder();
+      addTarget(UUID.randomUUID().toString(), options);
+      return this;
+    }
+
+    /** Gives the present sink other options. */
+    public void updateSink(ConnectorOptions options) {
+      endTarget();
+      addTarget(getTarget().getSinkId(), options);
+    }
+
+    /** Replaces the present sink. */
+    public void replaceSink(ConnectorOptions options, ReplacementKind kind) {
+      if (kind != ReplacementKind.INHERITED) {
+        replacedSinks.replaceAll(sink -> new PredecessorSink(sink.sinkId(), sink.options(), kind));
+      }
+      replacedSinks.addFirst(new PredecessorSink(getSinkId(), getOptions(), kind));
+      endTarget();
+      addSink(options);
+    }
+
+    /** Removes the present sink. */
+    public void removeSink() {
+      replacedSinks.clear();
+      endTarget();
+    }
+
+    /** Drops the job with its present sink. */
+    public void dropJob() {
+      removeSink();
+      record.setDropped(true);
+    }
+
+    /** Is {@code sink adopt --allow-replay}. */
+    public void allowReplay() {
+      adoption.setReplayPermitCount(adoption.getReplayPermitCount() + 1);
+    }
+
+    /** Is {@code sink adopt --rows-moved}. */
+    public void declareRowsMoved() {
+      adoption.setRowsMoved(true);
+    }
+
+    /** Is {@code sink adopt --key-table}, or {@code --forget-deleted-keys} for an empty name. */
+    public void chooseKeyTable(String name) {
+      adoption.setKeyTableChoiceCount(adoption.getKeyTableChoiceCount() + 1).setKeyTable(name);
+    }
+
+    /** Returns the name of the latest sink's key table. */
+    public String getKeyTableName() {
+      return "epochlog_keys_" + getTarget().getSinkId().replace("-", "");
+    }
+
+    /** Creates an unopened reader of a new generation for all vnodes of a shard. */
+    public SinkDriver createDriver(int shardIndex) {
+      return createDriver(
+          shardIndex,
+          new VnodeRange(0, VNODE_COUNT)
+              .getPart(shardIndex, getTarget().getSpec().getShardCount()));
+    }
+
+    /** Creates an unopened reader of a new generation. */
+    public SinkDriver createDriver(int shardIndex, VnodeRange vnodes) {
+      OwnershipContext context =
+          new OwnershipContext(
+              record.getSpec(),
+              getTarget().getSpec(),
+              record.getSplitsCount(),
+              adoption.build(),
+              RULES,
+              FakeCatalog.this);
+      return new SinkDriver(
+          createSink(getOptions()),
+          schema,
+          new SinkClaim(
+              LogId.parse(record.getLogId()),
+              getSinkId(),
+              new Generation(++generation),
+              shardIndex,
+              vnodes,
+              List.copyOf(replacedSinks),
+              0,
+              false,
+              Optional.of(context)));
+    }
+
+    private SinkId getSinkId() {
+      return SinkId.parse(getTarget().getSinkId());
+    }
+
+    private ConnectorOptions getOptions() {
+      return new ConnectorOptions(getTarget().getSpec().getConnector());
+    }
+
+    private Sink createSink(ConnectorOptions options) {
+      return ConnectorRegistry.load().getSinkFactory(options.getType()).createSink(options, schema);
+    }
+
+    private void addTarget(String sinkId, ConnectorOptions options) {
+      Sink sink = createSink(options);
+      record
+          .addTargetsBuilder()
+          .setSinkId(sinkId)
+          .getSpecBuilder()
+          .setName("warehouse")
+          .setConnector(options.toSpec())
+          .setShardCount(sink.getShardCount())
+          .addAllInputRequirements(
+              sink.getInputRequirements().stream().map(InputRequirement::name).toList());
+    }
+
+    private void endTarget() {
+      getTarget().setLastEpoch(1).setEndVersion(++version);
+    }
+
+    private TargetRecord.Builder getTarget() {
+      return record.getTargetsBuilder(record.getTargetsCount() - 1);
+    }
+  }
+}

@@ -1,0 +1,331 @@
+package io.epochlog.testing;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ReplacementKind;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.row.Operation;
+import io.epochlog.testing.FakeCatalog.FakeJob;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.assertj.core.api.AbstractStringAssert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adds the tests of a table that records its writers. Each {@link FakeCatalog} is one cluster. */
+public abstract class SqlOwnershipContract extends SqlSuccessionContract {
+  /** The cluster of most jobs. */
+  protected final FakeCatalog catalog = new FakeCatalog();
+
+  @Test
+  void stopsAtTheInputOfAnotherClusterAndSharesTheTableOtherwise() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
+    commitRow(submitJob(catalog, "b"), 2, 1);
+    FakeJob replaying = submitJob(catalog, "c", "a");
+
+    assertStops(replaying)
+        .contains("would replay split a", "sink adopt job1 warehouse --allow-replay");
+    replaying.allowReplay();
+    commitRow(replaying, 1, 1);
+
+    assertThat(readIds()).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void checksAddedInputAfterAnAllowedReplay() throws Exception {
+    FakeJob first = submitJob(new FakeCatalog(), "a", "b");
+    commitRow(first, 1, 1);
+    FakeJob second = submitJob(catalog, "a");
+    second.allowReplay();
+    commitRow(second, 2, 1);
+
+    first.addSplit("c");
+    commitRow(first, 3, 1);
+    second.addSplit("c");
+
+    assertStops(second).contains("would replay split c");
+  }
+
+  @Test
+  void admitsOneOfConcurrentClustersWithTheSameInput() throws Exception {
+    List<Callable<Boolean>> loads = new ArrayList<>();
+    for (int index = 0; index < 6; index++) {
+      FakeJob job = submitJob(new FakeCatalog(), "a");
+      loads.add(
+          () -> {
+            commitRow(job, 1, 1);
+            return true;
+          });
+    }
+
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      executor.invokeAll(loads);
+    }
+
+    assertThat(readIds()).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM events", "DROP TABLE events"})
+  void fencesAnotherClusterWhoseRowsAreGone(String sql) throws Exception {
+    FakeJob first = submitJob(new FakeCatalog(), "a");
+    try (SinkDriver connected = first.createDriver(0)) {
+      connected.claimVnodes();
+      connected.addRow(0, 1, 1, "").commitRows();
+      executeSql(sql);
+
+      commitRow(submitJob(catalog, "a"), 1, 1);
+
+      assertThatExceptionOfType(SinkException.class)
+          .isThrownBy(connected.addRow(0, 2, 1, "")::commitRows);
+    }
+    assertStops(first).contains("has taken over", "--allow-replay");
+    first.allowReplay();
+    commitRow(first, 3, 1);
+    assertThat(readIds()).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void acceptsAPrefilledTableAndTheInputOfAJobWithoutCommits() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
+    executeSql("CREATE TABLE prefilled AS SELECT id, version, name FROM events");
+    FakeJob failed = catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createOptions("prefilled"));
+    claimTable(failed);
+    failed.dropJob();
+
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createOptions("prefilled")), 2, 1);
+
+    assertThat(queryText("SELECT id FROM prefilled ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void followsARenamedTableIntoAnotherProgressTable() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
+    executeSql("ALTER TABLE events RENAME TO renamed");
+    ConnectorOptions options =
+        createOptions("renamed").withOption("progress_table", createSuccessorProgressName());
+
+    assertStops(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(options))
+        .contains("would replay split a");
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(options), 2, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"copied,no record of their sink", "events,is not the table of that name"})
+  void stopsAtACopyWithLogPositions(String table, String expectedError) throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
+    executeSql("CREATE TABLE copied AS SELECT * FROM events");
+    executeSql("DROP TABLE events");
+    executeSql("CREATE TABLE events AS SELECT * FROM copied");
+    FakeJob job = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(createOptions(table));
+
+    assertStops(job).contains(expectedError, "--allow-replay");
+    job.allowReplay();
+    commitRow(job, 2, 1);
+  }
+
+  @Test
+  void stopsAtRowsBesideTheProgressOfAnUnrecordedSink() throws Exception {
+    executeSql("CREATE TABLE events (id bigint, version bigint, name text)");
+    openDriver(VERSIONED_SCHEMA, Map.of()).addRow(0, 1, 1, "").commitRows();
+
+    assertStops(submitJob(catalog, "a")).contains("unrecorded sinks");
+  }
+
+  @Test
+  void recordsTheSinksOfAnEarlierReleaseWithoutAStop() throws Exception {
+    FakeJob dropped = submitJob(catalog, "a");
+    commitRow(dropped, 1, 1);
+    dropped.dropJob();
+    FakeJob upgraded = submitJob(catalog, "b");
+    commitRow(upgraded, 2, 1);
+    executeSql("DELETE FROM epochlog_progress WHERE start_vnode < 0");
+
+    commitRow(upgraded, 3, 1);
+    commitRow(submitJob(catalog, "c"), 4, 1);
+
+    assertStops(submitJob(catalog, "a")).contains("would replay split a");
+    assertStops(submitJob(new FakeCatalog(), "b")).contains("would replay split b");
+    assertStops(submitJob(new FakeCatalog(), "a")).contains("whose records are missing");
+  }
+
+  @Test
+  void stopsAtTheRowsOfARemovedSinkOfItsOwnJob() throws Exception {
+    FakeJob job = submitJob(catalog, "a");
+    commitRow(job, 1, 1);
+    job.removeSink();
+
+    assertStops(job.addSink(createOptions("events"))).contains("has written the rows below 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void asksForTheKeyTableWhenASinkReturnsToItsRefilledFirstTable(boolean wasKeyTableTakenAlong)
+      throws Exception {
+    FakeJob job = submitVersionedJob(catalog, "a");
+    commitRow(job, 1, 1);
+    commitRow(job, 2, 1);
+    String firstKeyTable = job.getKeyTableName();
+    copyRows("events", "second");
+    job.replaceSink(createVersionedOptions("second"), ReplacementKind.REPLACED);
+    assertStops(job).contains("may be a copy", firstKeyTable);
+    job.chooseKeyTable(wasKeyTableTakenAlong ? firstKeyTable : "");
+    deleteKey(job, 1, 3);
+    String secondKeyTable = job.getKeyTableName();
+
+    copyRows("second", "events");
+    job.replaceSink(createVersionedOptions("events"), ReplacementKind.REPLACED);
+
+    assertStops(job).contains("may be a copy", secondKeyTable);
+    job.chooseKeyTable("events");
+    assertStops(job).contains("is no key table");
+    job.chooseKeyTable(secondKeyTable);
+    commitRow(job, 1, 2);
+    assertThat(readIds()).containsExactly(2L);
+  }
+
+  @Test
+  void takesOverTheKeyTableOfAnotherClusterAndFencesIt() throws Exception {
+    FakeJob first = submitVersionedJob(new FakeCatalog(), "a");
+    commitRow(first, 2, 1);
+    deleteKey(first, 1, 3);
+    FakeJob second = submitVersionedJob(catalog, "b");
+    assertStops(second).contains("deleted_keys: keep");
+
+    second.updateSink(createVersionedOptions("events").withOption("deleted_keys", "keep"));
+    commitRow(second, 1, 2);
+
+    assertThat(readIds()).containsExactly(2L);
+    assertStops(first).contains("has taken over");
+  }
+
+  @Test
+  void keepsTheKeyTableOfATableThatWasSwappedIn() throws Exception {
+    FakeJob reloading =
+        catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createVersionedOptions("reloaded"));
+    commitRow(reloading, 3, 1);
+    deleteKey(reloading, 2, 3);
+    FakeJob outdated = submitVersionedJob(catalog, "b");
+    deleteKey(outdated, 1, 3);
+    List.of(reloading, outdated).forEach(FakeJob::dropJob);
+    executeSql("ALTER TABLE events RENAME TO retired");
+    executeSql("ALTER TABLE reloaded RENAME TO events");
+
+    FakeJob next =
+        catalog
+            .submitJob(VERSIONED_SCHEMA, "b")
+            .addSink(createVersionedOptions("events").withOption("deleted_keys", "keep"));
+    commitRow(next, 1, 2);
+    commitRow(next, 2, 2);
+
+    assertThat(readIds()).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void comparesTheShardsOfJobsInDifferentClusters() throws Exception {
+    ConnectorOptions unsharded = createOptions("events").withOption("mode", "upsert");
+    String key = unsharded.getList("url").isEmpty() ? "path" : "url";
+    String store = unsharded.getString(key);
+    ConnectorOptions options = unsharded.withOption(key, store, store + "_unused");
+    commitRow(new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a", "b").addSink(options), 1, 1);
+
+    assertStops(catalog.submitJob(VERSIONED_SCHEMA, "c").addSink(options))
+        .contains("other shards", "2 splits at its submission");
+    try (SinkDriver swapped =
+        catalog
+            .submitJob(VERSIONED_SCHEMA, "c", "d")
+            .addSink(unsharded.withOption(key, store + "_unused", store))
+            .createDriver(1)) {
+      assertFailure(REJECTED, swapped::claimVnodes).contains("that job's order");
+    }
+    FakeJob equal = catalog.submitJob(VERSIONED_SCHEMA, "c", "d").addSink(options);
+    assertStops(equal).contains("the index of its split").endsWith("--rows-moved");
+    equal.declareRowsMoved();
+    commitRow(equal, 2, 1);
+  }
+
+  /** The system property {@code ownership.seeds} sets the number of seeds. */
+  @ParameterizedTest
+  @MethodSource("listOwnershipSeeds")
+  void matchesTheModelOfASharedTable(int seed) throws Exception {
+    new OwnershipModel(this, seed).runSteps();
+  }
+
+  static IntStream listOwnershipSeeds() {
+    return IntStream.range(0, Integer.getInteger("ownership.seeds", 6));
+  }
+
+  /** Returns the options of an appending sink. */
+  protected ConnectorOptions createOptions(String table) {
+    return getConnectionOptions().withOption("table", table);
+  }
+
+  /** Returns the options of a sink with versions. */
+  protected ConnectorOptions createVersionedOptions(String table) {
+    return createOptions(table)
+        .withOption("mode", "upsert")
+        .withOption("version_column", "version");
+  }
+
+  /** Submits a job that appends to the table {@code events}. */
+  protected FakeJob submitJob(FakeCatalog cluster, String... splitIds) {
+    return cluster.submitJob(VERSIONED_SCHEMA, splitIds).addSink(createOptions("events"));
+  }
+
+  /** Submits a job that keeps the highest version of each key in the table {@code events}. */
+  protected FakeJob submitVersionedJob(FakeCatalog cluster, String splitId) {
+    return cluster.submitJob(VERSIONED_SCHEMA, splitId).addSink(createVersionedOptions("events"));
+  }
+
+  /** Commits one row through a new reader. */
+  protected static void commitRow(FakeJob job, int id, int version) throws SinkException {
+    commitChange(job, Operation.INSERT, id, version);
+  }
+
+  /** Commits one delete through a new reader. */
+  protected static void deleteKey(FakeJob job, int id, int version) throws SinkException {
+    commitChange(job, Operation.DELETE, id, version);
+  }
+
+  /** Asserts that a claim stops the sink, and continues with the message. */
+  protected static AbstractStringAssert<?> assertStops(FakeJob job) {
+    return assertFailure(REJECTED, () -> claimTable(job));
+  }
+
+  /** Replaces the rows of {@code target}, which is created if it is missing. */
+  protected void copyRows(String source, String target) throws SQLException {
+    executeSql(
+        "CREATE TABLE IF NOT EXISTS %s (id bigint PRIMARY KEY, version bigint, name text)"
+            .formatted(target));
+    executeSql("DELETE FROM " + target);
+    executeSql(
+        "INSERT INTO %s (id, version, name) SELECT id, version, name FROM %s"
+            .formatted(target, source));
+  }
+
+  private static void claimTable(FakeJob job) throws SinkException {
+    try (SinkDriver driver = job.createDriver(0)) {
+      driver.claimVnodes();
+    }
+  }
+
+  private static void commitChange(FakeJob job, Operation operation, int id, int version)
+      throws SinkException {
+    try (SinkDriver driver = job.createDriver(0)) {
+      driver.claimVnodes();
+      driver.addChange(operation, 0, id, version, "").commitRows();
+    }
+  }
+}
