@@ -21,6 +21,7 @@ enum Scenario {
   RESTORES(FaultModel.RESTORES, false),
   UPGRADE(FaultModel.UPGRADE, false),
   EXTERNAL_UPGRADE(FaultModel.UPGRADE, true),
+  KEY_ORDER(FaultModel.KEY_ORDER, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -33,6 +34,7 @@ enum Scenario {
     SPARSE_JOB(5_000_000_000L),
     STALE_ANSWERS(6_000_000_000L),
     UPGRADE(7_000_000_000L),
+    KEY_ORDER(8_000_000_000L),
     RAFT(9_000_000_000L),
     RESTORES(10_000_000_000L);
 

@@ -30,6 +30,7 @@ import io.epochlog.simulation.invariant.RepairsKeepTheReserve;
 import io.epochlog.simulation.invariant.ReplicasDoNotOscillate;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
 import io.epochlog.simulation.invariant.SavedRowsAreDurable;
+import io.epochlog.simulation.invariant.SinksKnowWhatOrdersKeys;
 import io.epochlog.simulation.invariant.SinksSeeOnlySavedRows;
 import io.epochlog.simulation.invariant.SinksStopOnlyForALoss;
 import io.epochlog.simulation.model.Coverage;
@@ -127,6 +128,10 @@ final class Simulation {
       world.addObserver(new CheckpointsIgnoreSinks(world));
       world.addObserver(new ReplicasDoNotOscillate(world));
       world.addObserver(new HistoricalReadsObeyBudget(world));
+    }
+    if (model == FaultModel.KEY_ORDER) {
+      world.enableKeyedSinks();
+      world.addObserver(new SinksKnowWhatOrdersKeys(world));
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
     upgradeFaults = model == FaultModel.UPGRADE ? new UpgradeFaults(world, cluster, admin) : null;
@@ -282,6 +287,9 @@ final class Simulation {
     JobFaults jobFaults = new JobFaults(world, cluster, admin);
     InfrastructureFaults infrastructure = new InfrastructureFaults(world, cluster);
     List<Fault> faults = new ArrayList<>(jobFaults.listFaults());
+    if (world.hasKeyedSinks()) {
+      faults.addAll(new KeyOrderFaults(world, admin).listFaults());
+    }
     DelayedCommands delayedCommands = new DelayedCommands(world, admin);
     faults.add(delayedCommands.createFault());
     DelayedRemovals delayedRemovals = new DelayedRemovals(world, admin);

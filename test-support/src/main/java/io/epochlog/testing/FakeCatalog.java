@@ -163,6 +163,10 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
 
     /** Creates an unopened reader of a new generation. */
     public SinkDriver createDriver(int shardIndex, VnodeRange vnodes) {
+      return new SinkDriver(createSink(getOptions()), schema, createClaim(shardIndex, vnodes));
+    }
+
+    SinkClaim createClaim(int shardIndex, VnodeRange vnodes) {
       OwnershipContext context =
           new OwnershipContext(
               record.getSpec(),
@@ -171,19 +175,16 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
               adoption.build(),
               RULES,
               FakeCatalog.this);
-      return new SinkDriver(
-          createSink(getOptions()),
-          schema,
-          new SinkClaim(
-              LogId.parse(record.getLogId()),
-              getSinkId(),
-              new Generation(++generation),
-              shardIndex,
-              vnodes,
-              List.copyOf(replacedSinks),
-              0,
-              false,
-              Optional.of(context)));
+      return new SinkClaim(
+          LogId.parse(record.getLogId()),
+          getSinkId(),
+          new Generation(++generation),
+          shardIndex,
+          vnodes,
+          List.copyOf(replacedSinks),
+          0,
+          false,
+          Optional.of(context));
     }
 
     private SinkId getSinkId() {

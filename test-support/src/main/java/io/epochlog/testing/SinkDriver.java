@@ -44,7 +44,12 @@ public final class SinkDriver implements AutoCloseable {
 
   /** Creates an unopened connection to {@code sink}. */
   public SinkDriver(Sink sink, Schema schema, SinkClaim claim) {
-    this.connection = sink.createConnection(claim);
+    this(sink.createConnection(claim), schema, claim);
+  }
+
+  /** Drives {@code connection}, which is unopened and was created for {@code claim}. */
+  public SinkDriver(SinkConnection connection, Schema schema, SinkClaim claim) {
+    this.connection = connection;
     this.claim = claim;
     this.schema = schema;
     this.rows = new RowBatch(schema);
@@ -95,6 +100,12 @@ public final class SinkDriver implements AutoCloseable {
   /** Returns the next sequence of {@code vnode}, as of the last claim or commit. */
   public long getCommittedSequence(int vnode) {
     return committedSequences[vnode];
+  }
+
+  /** Sets the epoch of the next batch. */
+  public SinkDriver setEpoch(long nextEpoch) {
+    epoch = nextEpoch;
+    return this;
   }
 
   /** Adds an insert to the next batch. Values have the classes that a column vector returns. */

@@ -51,9 +51,10 @@ public final class ConnectorTimings {
       case "postgres" -> PostgresSinkTiming.printTimings("append", "increment", "upsert");
       case "postgres append", "postgres increment", "postgres upsert" ->
           PostgresSinkTiming.printTimings(arguments[1]);
+      case "key-order" -> KeyOrderTiming.printTimings();
       case "sqlite" -> SqliteSinkTiming.printTimings();
       default -> {
-        System.err.println("Usage: run-connectors file|kafka|postgres [MODE]|sqlite");
+        System.err.println("Usage: run-connectors file|kafka|postgres [MODE]|sqlite|key-order");
         System.exit(2);
       }
     }
@@ -97,7 +98,7 @@ public final class ConnectorTimings {
               times.size());
         });
     System.out.printf(
-        "%s: %.0f%% of the speed of the fastest bare client%n",
+        "%s: %.0f%% of the speed of the fastest alternative%n",
         title, 100 * Collections.min(medians.subList(1, medians.size())) / medians.getFirst());
   }
 }

@@ -62,6 +62,11 @@ abstract class AdminCommand extends ClientCommand {
 
   /** Waits for a goal and prints the result. In a terminal it also prints the progress. */
   final void waitForGoal(Function<AdminClient, Progress> poller, Duration timeout) {
+    printLine(pollGoal(poller, timeout));
+  }
+
+  /** Like {@link #waitForGoal}, but returns the goal's description. */
+  final String pollGoal(Function<AdminClient, Progress> poller, Duration timeout) {
     boolean reportsProgress = isInteractive();
     StatusWaiter waiter =
         new StatusWaiter(
@@ -71,7 +76,7 @@ abstract class AdminCommand extends ClientCommand {
               }
             });
     try (AdminClient admin = createAdminClient(StatusWaiter.CALL_TIMEOUT)) {
-      printLine(waiter.waitUntilDone(() -> poller.apply(admin), timeout));
+      return waiter.waitUntilDone(() -> poller.apply(admin), timeout);
     }
   }
 

@@ -179,6 +179,45 @@ public final class SinkCommand extends AdminCommand {
     waitForGoal(admin -> JobProgress.measureRewind(admin.getJobStatus(jobName), sinkName), timeout);
   }
 
+  @Command(
+      name = "accept-order",
+      description = {
+        "Continue a sink that has stopped at a key with rows from two splits.",
+        "Among the rows saved so far, the later epoch wins. Prints the affected keys."
+      })
+  void acceptOrder(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = DEFAULT_TIMEOUT,
+              description = TIMEOUT_DESCRIPTION)
+          Duration timeout) {
+    MovedKeyCommands commands = createMovedKeyCommands(jobName, sinkName);
+    long epoch = queryCluster(commands::acceptOrder);
+    printNotice("Accepted the log's order through epoch " + epoch + ".");
+    printNotice(
+        pollGoal(
+            admin -> JobProgress.measureDelivery(admin.getJobStatus(jobName), sinkName, epoch),
+            timeout));
+    commands.printMovedKeys(this::printLine);
+  }
+
+  @Command(
+      name = "moved-keys",
+      description = "Print the keys whose order sink accept-order has decided, as JSON lines.")
+  void printMovedKeys(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName) {
+    createMovedKeyCommands(jobName, sinkName).printMovedKeys(this::printLine);
+  }
+
+  private MovedKeyCommands createMovedKeyCommands(String jobName, String sinkName) {
+    return queryCluster(
+        admin -> MovedKeyCommands.createForSink(admin, loadConnectors(), jobName, sinkName));
+  }
+
   @Command(name = "remove", description = "Remove a sink. It keeps the rows that it has committed.")
   void removeSink(
       @Parameters(paramLabel = "JOB") String jobName,

@@ -65,6 +65,8 @@ public final class JobFileParser {
       throw root.createFieldError("source", "the source has no splits, so there is no input");
     }
     section.runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitIds.size(), sinks));
+    section.runConnector(
+        () -> SourceEntry.checkSplitCount(connectors, spec, splitIds.size(), sinks));
     section.runConnector(source::checkInput);
     return createRequest(spec, sinks, splitIds);
   }
@@ -84,6 +86,8 @@ public final class JobFileParser {
       try {
         Source source = JobSources.createSource(connectors, job.getSpec(), List.of(sink.spec()));
         SourceEntry.checkKeyOrder(job.getSpec(), source, job.record().getSplitsCount(), sinks);
+        SourceEntry.checkSplitCount(
+            connectors, job.getSpec(), job.record().getSplitsCount(), sinks);
         source.checkInput();
       } catch (IOException | InvalidOptionException e) {
         throw sink.entry().createError("the job's source: " + ErrorMessages.describeFailure(e));

@@ -5,14 +5,18 @@ import io.epochlog.cli.common.YamlValue;
 import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobSpecOrBuilder;
 import io.epochlog.rpc.proto.SourceSpec;
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 
@@ -49,6 +53,35 @@ record SourceEntry(ConnectorSection section, SourceFactory factory) {
     if (!keepsKeyOrder) {
       sinks.forEach(SinkEntry::checkAcceptsUnorderedKeys);
     }
+  }
+
+  /** A sink tells at most as many splits apart as the job has vnodes. */
+  static void checkSplitCount(
+      ConnectorRegistry connectors, JobSpec job, int splitCount, List<SinkEntry> sinks)
+      throws IOException {
+    if (splitCount <= job.getVnodeCount()
+        || sinks.stream()
+            .noneMatch(
+                sink ->
+                    KeyOrderChecks.selectCheck(job, sink.spec()) == KeyOrderChecks.Check.SINK)) {
+      return;
+    }
+    ConnectorOptions options = connectors.createOptions(job.getSource().getConnector());
+    Source source =
+        connectors
+            .getSourceFactory(options.getType())
+            .createSource(
+                options,
+                Schemas.fromMessage(job.getSchema()),
+                job.getVnodeCount(),
+                Set.of(InputRequirement.KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY));
+    if (!source.isPartitionedByKey()) {
+      throw new InvalidOptionException(
+          "partitioned_by_key",
+          "a sink can check key order in at most as many splits as the job has vnodes, but the source has %d splits and the job %d vnodes; submit the job with more vnodes, or give the sink a version_column"
+              .formatted(splitCount, job.getVnodeCount()));
+    }
+    source.checkInput();
   }
 
   /** Creates the source as the workers will. */

@@ -145,6 +145,7 @@ public final class StatusJson {
     json.writeNumberProperty("backlog_bytes", sink.getBacklogBytes());
     json.writeNumberProperty("retained_rows", sink.getRetainedRows());
     json.writeBooleanProperty("failover_suspected", sink.getFailoverSuspected());
+    json.writeStringProperty("key_order_check", sink.getKeyOrderCheck());
     json.writeNumberProperty("lag_ms", sink.getLagMs());
     writeOptionalNumber(
         "catch_up_estimate_seconds",

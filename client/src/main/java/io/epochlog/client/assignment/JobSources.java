@@ -3,6 +3,7 @@ package io.epochlog.client.assignment;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.Split;
@@ -66,7 +67,7 @@ public final class JobSources {
       for (String name : sink.getInputRequirementsList()) {
         requirements.add(InputRequirement.valueOf(name));
       }
-      if (KeyOrderChecks.requiresFixedVnodes(sink)) {
+      if (KeyOrderChecks.requiresFixedVnodes(sink) || lacksKeyOrderCheck(connectors, job, sink)) {
         requirements.add(InputRequirement.FIXED_SPLIT_PER_KEY);
       }
       if (KeyOrderChecks.hasVersionColumn(sink)) {
@@ -74,6 +75,13 @@ public final class JobSources {
       }
     }
     return requirements;
+  }
+
+  private static boolean lacksKeyOrderCheck(
+      ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
+    return KeyOrderChecks.selectCheck(job, sink) == KeyOrderChecks.Check.SINK
+        && querySink(connectors, job, sink, created -> !(created instanceof KeyOrderCheckingSink))
+            .orElse(false);
   }
 
   private static <T> Optional<T> querySink(

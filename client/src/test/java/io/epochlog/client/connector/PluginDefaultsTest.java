@@ -88,6 +88,24 @@ class PluginDefaultsTest {
         .containsExactly(InputRequirement.KEY_ORDER, InputRequirement.EVERY_RECORD);
   }
 
+  @Test
+  void demandsFixedSplitsForAKeyedSinkThatCannotCheckUnlessTheSourceChecks() {
+    SinkSpec sink =
+        SinkSpec.newBuilder()
+            .setConnector(createOptions().toSpec())
+            .addInputRequirements("KEY_ORDER")
+            .build();
+    ConnectorRegistry connectors = new ConnectorRegistry(List.of(), List.of(plugin));
+    JobSpec.Builder job = JobSpec.newBuilder().setSchema(Schemas.toMessage(SCHEMA));
+
+    job.getSourceBuilder().setChecksKeyPlacement(false);
+    assertThat(JobSources.collectRequirements(connectors, job.build(), List.of(sink)))
+        .containsExactly(InputRequirement.KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY);
+    job.getSourceBuilder().setChecksKeyPlacement(true);
+    assertThat(JobSources.collectRequirements(connectors, job.build(), List.of(sink)))
+        .containsExactly(InputRequirement.KEY_ORDER);
+  }
+
   private ConnectorOptions createOptions() {
     return ConnectorOptions.create(plugin.getType(), directory);
   }

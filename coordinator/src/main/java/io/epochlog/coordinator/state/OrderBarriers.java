@@ -34,7 +34,7 @@ public final class OrderBarriers {
     // Where the vnode offsets begin, a key changes its vnode within its split, which concerns every
     // sink.
     List<Long> barriers =
-        waitsAtBarriers(sink.getSpec()) || keepsLatestExternalValues(log, sink.getSpec())
+        waitsAtBarriers(sink.getSpec()) || keepsLatestValues(sink.getSpec())
             ? log.getSpec().getOrderBarrierEpochsList()
             : List.of(log.getSpec().getVnodeOffsetEpoch());
     long headEpoch = log.getCommittedEpoch().value();
@@ -214,7 +214,7 @@ public final class OrderBarriers {
   /**
    * Mode increment needs no key order, but keeps the latest value of a column that it does not sum.
    */
-  private static boolean keepsLatestExternalValues(LogState log, SinkSpec sink) {
-    return !log.getSpec().hasSource() && KeyOrderChecks.hasMode(sink, "increment");
+  private static boolean keepsLatestValues(SinkSpec sink) {
+    return KeyOrderChecks.hasMode(sink, "increment");
   }
 }

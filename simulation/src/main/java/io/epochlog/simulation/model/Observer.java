@@ -1,5 +1,6 @@
 package io.epochlog.simulation.model;
 
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
@@ -32,6 +33,9 @@ public interface Observer {
 
   /** A reader passes rows to an open transaction. */
   default void observeSinkWrite(SimulatedSink sink, RowBatch rows) {}
+
+  /** A reader passes a row or change of {@code epoch} to a connection that checks key order. */
+  default void observeCheckedWrite(SimulatedSink sink, long epoch, KeyOrderRule rule) {}
 
   /** A reader asks a sink to commit {@code changes} with {@code updates}. */
   default void observeChanges(

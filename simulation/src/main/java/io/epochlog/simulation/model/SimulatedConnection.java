@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class SimulatedConnection implements SinkConnection {
   private List<SourceRow> writtenRows = new ArrayList<>();
   private @Nullable Runnable unblockCall;
   private boolean broken;
+  private LongConsumer epochListener = _ -> {};
   private boolean open = true;
 
   SimulatedConnection(World world, SimulatedSink sink, SinkClaim claim) {
@@ -39,6 +41,11 @@ final class SimulatedConnection implements SinkConnection {
     this.sink = sink;
     this.claim = claim;
     server = sink.getReplicas().drawServer();
+  }
+
+  /** Sets what gets the epoch of each written batch or change. */
+  void setEpochListener(LongConsumer listener) {
+    epochListener = listener;
   }
 
   boolean isOpen() {
@@ -80,6 +87,7 @@ final class SimulatedConnection implements SinkConnection {
       throw breakConnection(SinkException.Kind.REJECTED);
     }
     world.notifyObservers(observer -> observer.observeSinkWrite(sink, rows));
+    epochListener.accept(rows.getEpoch().value());
     List<SourceRow> producedRows = sink.getJob().getSource().getProducedRows();
     Duration delay = Duration.ZERO;
     for (int row = 0; row < rows.getRowCount(); row++) {
@@ -104,6 +112,7 @@ final class SimulatedConnection implements SinkConnection {
     }
     for (int row = 0; row < changes.getRows().getRowCount(); row++) {
       writtenChanges.add(SinkChange.readChange(changes, row));
+      epochListener.accept(changes.getEpoch(row));
     }
     return true;
   }

@@ -4,6 +4,8 @@ import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.client.connector.CoordinatedSink;
+import io.epochlog.client.connector.KeyOrderCheckingSink;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -11,11 +13,14 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The connectors of one run of a worker. */
 public final class SimulatedConnectors implements SourceFactory, SinkFactory {
@@ -79,7 +84,21 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
         }
       };
     }
-    return new Sink() {
+    return new KeyOrderCheckingSink() {
+      @Override
+      public SinkConnection createCheckingConnection(
+          SinkClaim claim, Supplier<KeyOrderRule> rules) {
+        SimulatedConnection connection = openConnection(sink, claim);
+        connection.setEpochListener(
+            epoch ->
+                world.notifyObservers(
+                    observer -> observer.observeCheckedWrite(sink, epoch, rules.get())));
+        return connection;
+      }
+
+      @Override
+      public void readMovedKeys(LogId logId, Consumer<String> consumer) {}
+
       @Override
       public Optional<CombiningRule> getCombiningRule() {
         return sink.combinesRows()

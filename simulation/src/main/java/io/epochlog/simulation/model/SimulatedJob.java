@@ -138,6 +138,10 @@ public final class SimulatedJob {
             .setMaxConnections(sink.getMaxConnections())
             .setCoordinated(sink.isCoordinated())
             .setCommitIntervalMs(draws.drawChance(0.2) ? draws.drawInt(100, 3000) : 0);
+    if (world.hasKeyedSinks()) {
+      boolean isKeyed = sink.getShardCount() == 1 && !sink.isCoordinated();
+      spec.addInputRequirements(isKeyed ? "KEY_ORDER" : "EVERY_RECORD");
+    }
     return NewSink.newBuilder().setSinkId(sink.getId()).setSpec(spec).build();
   }
 

@@ -28,6 +28,7 @@ public final class World {
   private final Map<String, SimulatedDisk> disksByNodeId = new LinkedHashMap<>();
   private final NodeReleases releases = new NodeReleases();
   private @Nullable String violation;
+  private boolean hasKeyedSinks;
 
   /** Creates a world without nodes or jobs. */
   public World(long seed) {
@@ -120,5 +121,15 @@ public final class World {
 
   public @Nullable String getViolation() {
     return violation;
+  }
+
+  /** Makes every later sink with one shard and its own transactions check key order. */
+  public void enableKeyedSinks() {
+    hasKeyedSinks = true;
+  }
+
+  /** Returns whether {@link #enableKeyedSinks} was called. */
+  public boolean hasKeyedSinks() {
+    return hasKeyedSinks;
   }
 }

@@ -1,6 +1,7 @@
 package io.epochlog.connector.file;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Creates sources of type {@code file}. */
 public final class FileSourceFactory implements SourceFactory {
@@ -25,9 +27,16 @@ public final class FileSourceFactory implements SourceFactory {
 
   @Override
   public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
+    return createSource(options, schema, vnodeCount, Set.of());
+  }
+
+  @Override
+  public Source createSource(
+      ConnectorOptions options, Schema schema, int vnodeCount, Set<InputRequirement> requirements) {
     FileOptions parsed = FileOptions.parse(options);
     parsed.mapping().checkColumns(schema, List.of(FieldPath.VALUE_ROOT));
-    return new FileSource(parsed, schema);
+    return new FileSource(
+        parsed, schema, requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY));
   }
 
   @Override
@@ -77,9 +86,11 @@ public final class FileSourceFactory implements SourceFactory {
   private static final class FileSource implements Source {
     private final FileOptions options;
     private final Schema schema;
+    private final boolean needsFixedSplits;
     private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
 
-    FileSource(FileOptions options, Schema schema) {
+    FileSource(FileOptions options, Schema schema, boolean needsFixedSplits) {
+      this.needsFixedSplits = needsFixedSplits;
       this.options = options;
       this.schema = schema;
     }
@@ -92,6 +103,13 @@ public final class FileSourceFactory implements SourceFactory {
     @Override
     public List<String> discoverSplits() throws IOException {
       return FileFinder.findFiles(options);
+    }
+
+    @Override
+    public void checkInput() throws IOException {
+      if (needsFixedSplits) {
+        FileKeyCheck.checkFiles(this, schema);
+      }
     }
 
     @Override

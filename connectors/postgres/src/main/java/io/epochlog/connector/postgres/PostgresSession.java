@@ -3,11 +3,14 @@ package io.epochlog.connector.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.PositionColumns;
+import io.epochlog.connector.sql.PositionTable;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowWriter;
@@ -30,10 +33,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -94,6 +99,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable SinkTables sinkTables;
   private List<ColumnMapping> writtenColumns = List.of();
   private boolean mergesKeys;
+  private Optional<PositionColumns> positionColumns = Optional.empty();
   private boolean hasCrossKeyConstraint;
   private boolean hasWrittenRows;
 
@@ -201,7 +207,8 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
-  public RowWriter createRowWriter(SinkTables tables, List<ColumnMapping> columns)
+  public RowWriter createRowWriter(
+      SinkTables tables, List<ColumnMapping> columns, @Nullable Supplier<KeyOrderRule> rules)
       throws SQLException, SinkException {
     Connection opened = requireNonNull(connection);
     SqlSinkOptions sqlOptions = options.sql();
@@ -230,6 +237,9 @@ final class PostgresSession implements SqlSession {
             : new IncrementWriter(target, sqlOptions, guard, prologue);
     hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
+    if (rules != null && !mergesKeys && writer instanceof UpsertWriter upserts) {
+      positionColumns = upserts.findPositionColumns();
+    }
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
       return LegacyKeyCheck.wrapWriter(writer, target);
     }
@@ -237,13 +247,33 @@ final class PostgresSession implements SqlSession {
     TableCatalog catalog = new TableCatalog(this, opened, sqlOptions);
     return LegacyKeyCheck.wrapWriter(
         new PostgresKeyTable(target, catalog, tables.getKeyTable())
-            .createOrderingWriter(writer, sqlOptions, describeTable(tables.getKeyTable())),
+            .createOrderingWriter(
+                writer, sqlOptions, describeTable(tables.getKeyTable()), mergesKeys ? null : rules),
         target);
   }
 
   @Override
   public void verifyInheritedProgress(SinkTables tables) throws SQLException, SinkException {
     new TruncatedTableCheck(requireNonNull(connection), tables).enforceVerdict();
+  }
+
+  @Override
+  public Optional<PositionColumns> findPositionColumns() {
+    return positionColumns;
+  }
+
+  @Override
+  public PositionTable createPositionTable(TableName name) {
+    return new PostgresPositionTable(requireNonNull(connection), name);
+  }
+
+  @Override
+  public void visitAllRows(String sql, Statements.RowVisitor visitor) throws SQLException {
+    Connection opened = requireNonNull(connection);
+    // The driver streams rows only within a transaction.
+    opened.setAutoCommit(false);
+    Statements.visitRows(opened, sql, visitor);
+    opened.setAutoCommit(true);
   }
 
   @Override

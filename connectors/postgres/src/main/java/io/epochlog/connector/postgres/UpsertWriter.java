@@ -5,6 +5,7 @@ import static io.epochlog.connector.postgres.StagingTable.ROW_INDEX;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.PositionColumns;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
@@ -16,6 +17,7 @@ import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages rows, deletes each retracted key, and upserts each key's last row. A key that is inserted
@@ -42,9 +44,7 @@ final class UpsertWriter implements RowWriter {
   private final TableGuard guard;
   private final StagingTable staging;
   private final PartitionPruner pruner;
-  private final String deleteSql;
-  private final String insertSql;
-  private final String updateFirstSql;
+  private final @Nullable PostgresPositionColumns positions;
 
   UpsertWriter(KeyedTarget target, SqlSinkOptions options, TableGuard guard)
       throws SQLException, SinkException {
@@ -54,19 +54,22 @@ final class UpsertWriter implements RowWriter {
     this.guard = guard;
     rejectTextVersion();
     staging = target.createStagingTable("epochlog_staging", target.columns());
-    deleteSql =
-        "DELETE FROM %s target USING %s epochlog_change WHERE %s"
-            .formatted(target.name(), staging.getName(), buildDeleteCondition());
-    insertSql = buildInsertSql(buildLastRowsQuery());
-    updateFirstSql = buildUpdateFirstSql();
+    positions =
+        PositionColumns.Names.findNames(target.columns(), options)
+            .map(names -> new PostgresPositionColumns(target, guard, staging, names))
+            .orElse(null);
     pruner = new PartitionPruner(target, guard, staging);
-    pruner.verifyPrivileges(deleteSql);
-    pruner.verifyPrivileges(insertSql);
+    pruner.verifyPrivileges(buildDeleteSql());
+    pruner.verifyPrivileges(buildInsertSql(buildLastRowsQuery()));
+  }
+
+  Optional<PositionColumns> findPositionColumns() {
+    return Optional.ofNullable(positions);
   }
 
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
-    writeRows(rows, rowIndexes, insertSql);
+    writeRows(rows, rowIndexes, buildInsertSql(buildLastRowsQuery()));
   }
 
   /**
@@ -78,7 +81,7 @@ final class UpsertWriter implements RowWriter {
     if (!RowErrors.isValueError(error)) {
       return Optional.empty();
     }
-    RowWriter updates = (rows, rowIndexes) -> writeRows(rows, rowIndexes, updateFirstSql);
+    RowWriter updates = (rows, rowIndexes) -> writeRows(rows, rowIndexes, buildUpdateFirstSql());
     RowWriter trial =
         RowWriter.createTrialWriter(
             updates,
@@ -112,7 +115,8 @@ final class UpsertWriter implements RowWriter {
       insertAndVerify(upsertSql);
       Statements.executeSql(connection, staging.takeClearSql());
     } else {
-      executeWrite((deletes ? deleteSql + ";" : "") + upsertSql + ";" + staging.takeClearSql());
+      executeWrite(
+          (deletes ? buildDeleteSql() + ";" : "") + upsertSql + ";" + staging.takeClearSql());
     }
   }
 
@@ -125,7 +129,7 @@ final class UpsertWriter implements RowWriter {
           "it deletes a key that the role does not see, which row security may be hiding; give the"
               + " role a policy USING (true), or BYPASSRLS");
     }
-    executeWrite(deleteSql);
+    executeWrite(buildDeleteSql());
     if (hasRows(
         "SELECT FROM %s target, %s epochlog_change WHERE %s"
             .formatted(target.name(), staging.getName(), buildDeleteCondition()))) {
@@ -152,7 +156,7 @@ final class UpsertWriter implements RowWriter {
                 buildLastRowsQuery(),
                 ColumnMapping.joinColumns(logValues, "target.%s", ", "),
                 ColumnMapping.joinColumns(logValues, "epochlog_change.%s", ", "),
-                buildVersionCondition("epochlog_change"),
+                buildOrderCondition("epochlog_change"),
                 target.name(),
                 target.key().buildMatch(),
                 writtenCount);
@@ -191,10 +195,19 @@ final class UpsertWriter implements RowWriter {
         });
   }
 
+  private String buildDeleteSql() {
+    return "%sDELETE FROM %s target USING %s epochlog_change WHERE %s"
+        .formatted(
+            positions == null ? "" : positions.buildLockSql(),
+            target.name(),
+            staging.getName(),
+            buildDeleteCondition());
+  }
+
   private String buildDeleteCondition() {
     return "epochlog_change.%s AND %s AND %s"
         .formatted(
-            IS_RETRACTION, target.key().buildMatch(), buildVersionCondition("epochlog_change"));
+            IS_RETRACTION, target.key().buildMatch(), buildOrderCondition("epochlog_change"));
   }
 
   /** Updates the existing keys, inserts only the others, and selects the number of written rows. */
@@ -209,7 +222,7 @@ final class UpsertWriter implements RowWriter {
                     ColumnMapping.joinColumns(
                         target.listValueColumns(), "%1$s = epochlog_change.%1$s", ", "),
                     match,
-                    buildVersionCondition("epochlog_change"));
+                    buildOrderCondition("epochlog_change"));
     String newRowsQuery =
         "SELECT * FROM epochlog_change WHERE NOT EXISTS (SELECT FROM %s target WHERE %s)"
             .formatted(target.name(), match);
@@ -228,7 +241,7 @@ final class UpsertWriter implements RowWriter {
             : "UPDATE SET %s WHERE %s"
                 .formatted(
                     ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", "),
-                    buildVersionCondition("excluded"));
+                    buildOrderCondition("excluded"));
     return "INSERT INTO %s AS target (%s) %s ON CONFLICT (%s) DO %s"
         .formatted(
             target.name(),
@@ -251,11 +264,15 @@ final class UpsertWriter implements RowWriter {
             IS_RETRACTION);
   }
 
-  /** Protects a newer row that the key table does not know, such as one of an initial load. */
-  private String buildVersionCondition(String source) {
-    return options.keyOrder().hasVersion()
-        ? "(target.%1$s > %2$s.%1$s) IS NOT TRUE".formatted(getVersionColumn().getSqlName(), source)
-        : "true";
+  /** Returns the condition under which the row {@code source} replaces or deletes a stored one. */
+  private String buildOrderCondition(String source) {
+    if (options.keyOrder().hasVersion()) {
+      // Protects a newer row that the key table does not know, such as one of an initial load.
+      return "(target.%1$s > %2$s.%1$s) IS NOT TRUE"
+          .formatted(getVersionColumn().getSqlName(), source);
+    }
+    String keyMatch = source.equals("excluded") ? "true" : target.key().buildMatch();
+    return positions == null ? "true" : positions.buildCheck(source, keyMatch);
   }
 
   private void rejectTextVersion() throws SinkException {

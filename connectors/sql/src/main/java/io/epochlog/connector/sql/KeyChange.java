@@ -1,5 +1,7 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.KeyOrderRule;
+import io.epochlog.client.connector.KeyPosition;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -24,14 +26,28 @@ record KeyChange(Kind kind, int vnode, long epoch, @Nullable BigDecimal version)
     UNKNOWN
   }
 
-  /** Returns the order of this change relative to {@code other}, which is in another vnode. */
-  Order compareAge(KeyChange other) {
+  /**
+   * Returns the order of this change relative to {@code other}, which is in another vnode.
+   *
+   * @param rule null unless the two vnodes are different splits
+   */
+  Order compareAge(KeyChange other, @Nullable KeyOrderRule rule) {
     if (kind == Kind.UPSERT && other.kind != Kind.UPSERT) {
-      return switch (other.compareAge(this)) {
+      return switch (other.compareAge(this, rule)) {
         case OLDER -> Order.NEWER;
         case NEWER -> Order.OLDER;
         case UNKNOWN -> Order.UNKNOWN;
       };
+    }
+    if (rule != null
+        && kind == Kind.UNVERSIONED_DELETE
+        && other.kind == Kind.UPSERT
+        && !reachesVersionOf(other)) {
+      // Splits are read at independent speeds, so only a barrier makes their epochs an order.
+      return rule.areOrdered(
+              new KeyPosition(vnode, epoch), new KeyPosition(other.vnode, other.epoch))
+          ? comparePosition(other)
+          : Order.UNKNOWN;
     }
     // Two deletes have the same result in either order.
     boolean areDeletes = other.kind != Kind.UPSERT;
@@ -50,6 +66,10 @@ record KeyChange(Kind kind, int vnode, long epoch, @Nullable BigDecimal version)
     return kind != Kind.UNVERSIONED_DELETE || areDeletes || epoch < other.epoch
         ? Order.OLDER
         : Order.UNKNOWN;
+  }
+
+  private boolean reachesVersionOf(KeyChange other) {
+    return version != null && other.version != null && version.compareTo(other.version) >= 0;
   }
 
   /** Orders by epoch and then by vnode. */

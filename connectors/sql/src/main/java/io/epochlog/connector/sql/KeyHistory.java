@@ -6,6 +6,7 @@ import com.google.common.io.ByteArrayDataInput;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.connector.sql.KeyChange.Kind;
 import io.epochlog.connector.sql.KeyChange.Order;
 import io.epochlog.core.id.VnodeRange;
@@ -26,6 +27,7 @@ final class KeyHistory {
 
   private final List<KeyChange> changes = new ArrayList<>(1);
   private final KeyOrderOptions options;
+  private @Nullable KeyOrderRule rule;
 
   /** Decodes {@code stored}. It counts as empty if it was written for another version column. */
   KeyHistory(ByteString stored, KeyOrderOptions options) throws SQLException {
@@ -90,6 +92,11 @@ final class KeyHistory {
     return output.toByteArray();
   }
 
+  /** Sets the rule without which epochs do not order a delete that has no version. */
+  void setRule(@Nullable KeyOrderRule rule) {
+    this.rule = rule;
+  }
+
   /** Records the next change of its vnode, which the table must apply if the result is NEWER. */
   Order addChange(KeyChange next) {
     KeyChange previous = findChange(next.vnode());
@@ -121,7 +128,7 @@ final class KeyHistory {
       return Order.NEWER;
     }
     KeyChange change = requireNonNull(findChange(vnode));
-    Order order = change.compareAge(newest);
+    Order order = change.compareAge(newest, rule);
     return order == Order.UNKNOWN
             && options.unorderedRows() == KeyOrderOptions.UnorderedRows.BY_POSITION
         ? change.comparePosition(newest)

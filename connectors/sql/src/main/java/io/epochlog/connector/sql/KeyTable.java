@@ -3,12 +3,15 @@ package io.epochlog.connector.sql;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a history for each key, in a table that compares keys as the target table does. All calls
@@ -32,12 +35,16 @@ public interface KeyTable {
    * Returns a writer that orders each key's rows before it passes them to {@code writer}.
    *
    * @param columns those of this table
+   * @param rules null unless different vnodes of a key are different splits
    */
   default RowWriter createOrderingWriter(
-      RowWriter writer, SqlSinkOptions options, List<TableColumn> columns) {
+      RowWriter writer,
+      SqlSinkOptions options,
+      List<TableColumn> columns,
+      @Nullable Supplier<KeyOrderRule> rules) {
     KeyTable table = AdoptedKeyTable.wrapTable(this, columns, options.keyOrder());
     return options.mode() == WriteMode.UPSERT
-        ? new NewestRowWriter(writer, table, options)
+        ? new NewestRowWriter(writer, table, options, rules)
         : new LatestValueWriter(writer, table, options);
   }
 

@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql;
 
 import com.google.common.collect.Maps;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.connector.sql.KeyChange.Kind;
 import io.epochlog.connector.sql.KeyChange.Order;
 import io.epochlog.core.row.ColumnVector;
@@ -11,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +24,19 @@ final class NewestRowWriter implements RowWriter {
   private final RowWriter upserts;
   private final KeyTable keyTable;
   private final SqlSinkOptions options;
+  private final @Nullable Supplier<KeyOrderRule> rules;
 
   private record KeyInVnode(KeyHistory history, int vnode) {}
 
-  NewestRowWriter(RowWriter upserts, KeyTable keyTable, SqlSinkOptions options) {
+  NewestRowWriter(
+      RowWriter upserts,
+      KeyTable keyTable,
+      SqlSinkOptions options,
+      @Nullable Supplier<KeyOrderRule> rules) {
     this.upserts = upserts;
     this.keyTable = keyTable;
     this.options = options;
+    this.rules = rules;
   }
 
   @Override
@@ -47,12 +55,13 @@ final class NewestRowWriter implements RowWriter {
   public Optional<RowWriter> findFallback(SQLException error) {
     return upserts
         .findFallback(error)
-        .map(fallback -> new NewestRowWriter(fallback, keyTable, options));
+        .map(fallback -> new NewestRowWriter(fallback, keyTable, options, rules));
   }
 
   /** A row of unknown order is rejected only if no later row decides the key's result. */
   private void selectNewerRows(RowBuffer rows, int[] rowIndexes, BitSet newerRows)
       throws SQLException {
+    KeyOrderRule rule = rules == null ? null : rules.get();
     List<KeyTable.Entry> entries = keyTable.readEntries(rows, rowIndexes);
     Map<String, KeyHistory> historiesByRowId = new HashMap<>();
     Map<KeyInVnode, Integer> unorderedRows = new HashMap<>();
@@ -61,6 +70,7 @@ final class NewestRowWriter implements RowWriter {
       KeyHistory history = historiesByRowId.get(entry.rowId());
       if (history == null) {
         history = new KeyHistory(entry.history(), options.keyOrder());
+        history.setRule(rule);
         historiesByRowId.put(entry.rowId(), history);
       }
       KeyChange change = createChange(rows, rowIndexes[index]);

@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.KeyPosition;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -30,8 +31,8 @@ public final class RowBuffer {
 
   static final int OPERATION_INDEX = 3;
 
-  private static final int EPOCH_INDEX = 0;
-  private static final int VNODE_INDEX = 1;
+  static final int EPOCH_INDEX = 0;
+  static final int VNODE_INDEX = 1;
   private static final int SEQUENCE_INDEX = 2;
   private static final byte[][] OPERATION_NAMES =
       Arrays.stream(Operation.values())
@@ -112,6 +113,11 @@ public final class RowBuffer {
 
   long getEpoch(int row) {
     return metadata.getColumn(EPOCH_INDEX).getLong(row);
+  }
+
+  /** Returns the vnode and epoch of {@code row}. */
+  public KeyPosition getPosition(int row) {
+    return new KeyPosition(rows.getVnode(row), getEpoch(row));
   }
 
   long estimateMemoryBytes() {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
@@ -10,6 +11,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to a database, with everything that differs between databases. */
 public interface SqlSession {
@@ -63,10 +66,23 @@ public interface SqlSession {
   /**
    * Creates the writer of the sink's mode.
    *
+   * @param rules null unless the connection checks key order
    * @throws SinkException of kind {@code REJECTED} if the table does not suit the columns
    */
-  RowWriter createRowWriter(SinkTables tables, List<ColumnMapping> columns)
+  RowWriter createRowWriter(
+      SinkTables tables, List<ColumnMapping> columns, @Nullable Supplier<KeyOrderRule> rules)
       throws SQLException, SinkException;
+
+  /**
+   * Is present if that writer checks key order, and each row of its table is one key of the log.
+   */
+  Optional<PositionColumns> findPositionColumns();
+
+  /** Creates the access to the position table {@code name}, without I/O. */
+  PositionTable createPositionTable(TableName name);
+
+  /** Streams the rows of a query that may be slow. It takes no lock that a writer waits for. */
+  void visitAllRows(String sql, Statements.RowVisitor visitor) throws SQLException;
 
   /**
    * Returns whether the table of {@link #createRowWriter} treats different keys of the log as

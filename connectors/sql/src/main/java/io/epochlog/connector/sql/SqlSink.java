@@ -2,12 +2,15 @@ package io.epochlog.connector.sql;
 
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.KeyOrderCheckingSink;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.JobRecord;
@@ -17,11 +20,13 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A sink whose properties follow from its {@link SqlSinkOptions}. */
-public interface SqlSink extends RecordingSink {
+public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
   /** Returns the options that every SQL sink takes. */
   SqlSinkOptions getSqlOptions();
 
@@ -106,6 +111,23 @@ public interface SqlSink extends RecordingSink {
 
   @Override
   SqlSinkConnection createConnection(SinkClaim claim);
+
+  @Override
+  default SqlSinkConnection createCheckingConnection(
+      SinkClaim claim, Supplier<KeyOrderRule> rules) {
+    SqlSinkConnection connection = createConnection(claim);
+    connection.setKeyOrderRules(rules);
+    return connection;
+  }
+
+  @Override
+  default void readMovedKeys(LogId logId, Consumer<String> consumer) throws SinkException {
+    // It creates no missing database file.
+    checkAccess(0);
+    SinkClaim claim =
+        new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, new VnodeRange(0, 1));
+    createConnection(claim).readMovedKeys(logId, consumer);
+  }
 
   @Override
   default void checkTarget(int shardIndex) throws SinkException {

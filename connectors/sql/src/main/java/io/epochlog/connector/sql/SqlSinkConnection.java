@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
@@ -10,6 +11,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
@@ -17,6 +19,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +54,7 @@ public final class SqlSinkConnection implements SinkConnection {
   private @Nullable ProgressStore progress;
   private @Nullable TargetTable target;
   private @Nullable UpdatePairer updatePairer;
+  private @Nullable Supplier<KeyOrderRule> keyOrderRules;
 
   /** Creates an unopened connection. */
   public SqlSinkConnection(SqlSession session, SqlSinkOptions options, SinkClaim claim) {
@@ -63,6 +68,16 @@ public final class SqlSinkConnection implements SinkConnection {
   static MemoryDemand computeMemoryDemand(SqlSinkOptions options) {
     return new MemoryDemand(
         MIN_MEMORY_BYTES, MIN_MEMORY_BYTES + HEAP_BYTES_PER_ROW_BYTE * options.bufferBytes());
+  }
+
+  /** Makes this connection check key order. It precedes {@link #claimVnodes}. */
+  void setKeyOrderRules(Supplier<KeyOrderRule> rules) {
+    keyOrderRules = rules;
+  }
+
+  /** Opens the connection only to read the moved keys of {@code logId}. */
+  void readMovedKeys(LogId logId, Consumer<String> consumer) throws SinkException {
+    MovedKeys.readKeys(session, options, logId, consumer);
   }
 
   @Override
@@ -289,7 +304,15 @@ public final class SqlSinkConnection implements SinkConnection {
     }
     SinkTables tables =
         new SinkTables(claim.sinkId(), table, progressTable, deadLetterTable, hasCommittedRows);
-    target = new TargetTable(session, opened, options, tables, deadLetters, initialColumnCount);
+    target =
+        new TargetTable(
+            session,
+            opened,
+            options,
+            tables,
+            columns -> createWriter(opened, tables, columns),
+            deadLetters,
+            initialColumnCount);
     if (options.mode() == WriteMode.UPSERT) {
       updatePairer =
           new UpdatePairer(
@@ -298,6 +321,27 @@ public final class SqlSinkConnection implements SinkConnection {
               session.mergesKeys() || session.findRolledBackRows().isPresent());
     }
     return store;
+  }
+
+  private RowWriter createWriter(Connection opened, SinkTables tables, List<ColumnMapping> columns)
+      throws SQLException, SinkException {
+    RowWriter writer = session.createRowWriter(tables, columns, keyOrderRules);
+    if (keyOrderRules == null || options.keyOrder().hasVersion()) {
+      return writer;
+    }
+    KeyPositions positions =
+        new KeyPositions(
+            session,
+            opened,
+            new TableCatalog(session, opened, options),
+            tables,
+            claim.logId(),
+            requireNonNull(ownership));
+    if (keyOrderRules.get().acceptedEpoch() > 0) {
+      positions.startRecordingAllKeys();
+    }
+    return new KeyOrderWriter(
+        writer, opened, positions, new KeyDigests(options.schema()), keyOrderRules);
   }
 
   private int getSubmittedColumnCount() {
@@ -341,9 +385,11 @@ public final class SqlSinkConnection implements SinkConnection {
   private SinkException closeAfterError(Exception cause) {
     close();
     SinkException error =
-        cause instanceof SQLException sqlError
-            ? session.translateError(sqlError)
-            : (SinkException) cause;
+        switch (cause) {
+          case SinkFailure failure -> failure.getFailure();
+          case SQLException sqlError -> session.translateError(sqlError);
+          default -> (SinkException) cause;
+        };
     return new SinkException(
         error.getKind(), session.getLocation() + ": " + error.getMessage(), error.getCause());
   }

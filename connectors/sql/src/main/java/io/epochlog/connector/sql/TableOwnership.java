@@ -162,6 +162,11 @@ final class TableOwnership {
         .toList();
   }
 
+  /** Returns whether the table is recorded to have had no row when this sink got it. */
+  boolean hasStartedEmpty() throws SQLException {
+    return readOwnRows().stream().limit(1).anyMatch(row -> row.record().getStartedEmpty());
+  }
+
   private List<WriterRows.Row> readOwnRows() throws SQLException {
     return claim.ownershipContext().isEmpty() ? List.of() : rows.readRows(claim.sinkId());
   }
@@ -251,6 +256,8 @@ final class TableOwnership {
         fence.liftFence(claim.sinkId(), location.progressTable());
       }
       WriterRecord.Builder record = createRecord(job.get(), ownRows, decision);
+      record.setStartedEmpty(
+          facts.isTableEmpty() || (hasStartedEmpty() && isSameTable(ownRows.getFirst().record())));
       addLineage(record, writers, facts.isTableEmpty() ? fenced : Set.of());
       rows.writeInput(claim.sinkId(), job.get());
       rows.writeRecord(selectIndex(ownRows), record.build());

@@ -23,6 +23,11 @@ final class TargetTable {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Write(int[] rowIndexes, @Nullable SQLException rowError) {}
 
+  /** Creates the writer for the table's matched columns. */
+  interface WriterFactory {
+    RowWriter createWriter(List<ColumnMapping> columns) throws SQLException, SinkException;
+  }
+
   /** A larger write is bisected before any part of it is copied. */
   private static final long MAX_COPIED_BYTES = 64 << 10;
 
@@ -47,6 +52,7 @@ final class TargetTable {
       Connection connection,
       SqlSinkOptions options,
       SinkTables tables,
+      WriterFactory writerFactory,
       @Nullable DeadLetterTable deadLetters,
       int initialColumnCount)
       throws SQLException, SinkException {
@@ -57,7 +63,7 @@ final class TargetTable {
     tableColumns = session.describeTable(table);
     List<ColumnMapping> columns =
         new TableCatalog(session, connection, options).matchColumns(table, tableColumns);
-    writer = session.createRowWriter(tables, columns);
+    writer = writerFactory.createWriter(columns);
     policy = new RejectionPolicy(session, options, table, columns, initialColumnCount);
     rolledBackRows = session.findRolledBackRows();
     int operationIndex = options.schema().getColumnCount() + RowBuffer.OPERATION_INDEX;

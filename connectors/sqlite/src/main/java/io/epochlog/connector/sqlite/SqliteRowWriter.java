@@ -9,6 +9,7 @@ import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.KeyOrderOptions;
+import io.epochlog.connector.sql.PositionColumns;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
@@ -54,6 +55,7 @@ final class SqliteRowWriter implements RowWriter {
   private final @Nullable String updateSql;
   private final @Nullable String deleteSql;
   private final @Nullable String lookupSql;
+  private final @Nullable SqlitePositionColumns positions;
 
   /**
    * Whether the current row's key is bound as {@link SqliteValues#convertLegacyFloat} returns it.
@@ -61,7 +63,11 @@ final class SqliteRowWriter implements RowWriter {
   private boolean bindsLegacyKey;
 
   SqliteRowWriter(
-      Connection connection, SqliteTable table, List<ColumnMapping> columns, SqlSinkOptions options)
+      Connection connection,
+      SqliteTable table,
+      List<ColumnMapping> columns,
+      SqlSinkOptions options,
+      boolean checksKeyOrder)
       throws SQLException {
     statements = new StatementCache(connection);
     this.table = table;
@@ -88,13 +94,23 @@ final class SqliteRowWriter implements RowWriter {
                         && column.source().type().kind() == ColumnType.Kind.FLOAT32)
             .mapToInt(columns::indexOf)
             .toArray();
+    Optional<PositionColumns.Names> names = PositionColumns.Names.findNames(columns, options);
+    positions =
+        checksKeyOrder && names.isPresent()
+            ? new SqlitePositionColumns(
+                connection,
+                table,
+                names.get(),
+                (expressions, rows, row) ->
+                    bindRow(buildLookupSql(expressions), rows, row).executeQuery())
+            : null;
     groupRowCount = Math.max(1, APPEND_PARAMETER_COUNT / converters.length);
     String tuple = "(" + String.join(", ", Collections.nCopies(converters.length, "?")) + ")";
     groupSql = buildInsertSql(String.join(", ", Collections.nCopies(groupRowCount, tuple)));
     insertSql = buildInsertSql();
     updateSql = options.mode() == WriteMode.INCREMENT ? buildUpdateSql() : null;
     boolean upserts = options.mode() == WriteMode.UPSERT;
-    deleteSql = upserts ? "DELETE FROM " + table.name() + buildKeyFilter() : null;
+    deleteSql = upserts ? "DELETE FROM " + table.name() + buildWriteFilter() : null;
     lookupSql = options.mode() == WriteMode.APPEND ? null : buildLookupSql();
     prepareStatements();
   }
@@ -110,6 +126,10 @@ final class SqliteRowWriter implements RowWriter {
         statements.getStatement(sql);
       }
     }
+  }
+
+  Optional<PositionColumns> findPositionColumns() {
+    return Optional.ofNullable(positions);
   }
 
   @Override
@@ -196,6 +216,9 @@ final class SqliteRowWriter implements RowWriter {
 
   private void writeRow(RowBuffer rows, int row, @Nullable String firstSql) throws SQLException {
     selectKeyForm(rows, row);
+    if (positions != null) {
+      positions.setCurrentVnode(rows.getPosition(row).vnode());
+    }
     if (options.keyOrder().hasVersion() && hasNewerStoredVersion(rows, row)) {
       return;
     }
@@ -331,7 +354,9 @@ final class SqliteRowWriter implements RowWriter {
     String action =
         valueColumns.isEmpty() || options.mode() == WriteMode.INCREMENT
             ? "NOTHING"
-            : "UPDATE SET " + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ");
+            : "UPDATE SET "
+                + ColumnMapping.joinColumns(valueColumns, "%1$s = excluded.%1$s", ", ")
+                + (positions == null ? "" : " WHERE " + positions.buildUpsertCheck());
     return " ON CONFLICT (%s) DO %s".formatted(joinKeyColumns("%1$s%3$s", ", "), action);
   }
 
@@ -343,7 +368,11 @@ final class SqliteRowWriter implements RowWriter {
   private String buildLookupSql() {
     KeyOrderOptions order = options.keyOrder();
     String version = order.hasVersion() ? columns.get(order.versionIndex()).getSqlName() : "NULL";
-    return "SELECT " + version + " FROM " + table.name() + buildKeyFilter();
+    return buildLookupSql(version);
+  }
+
+  private String buildLookupSql(String expressions) {
+    return "SELECT " + expressions + " FROM " + table.name() + buildKeyFilter();
   }
 
   /** An upsert would check the table's constraints against the delta and not only the sum. */
@@ -355,7 +384,7 @@ final class SqliteRowWriter implements RowWriter {
             .map(column -> column.getSqlName() + " = " + buildNewValue(column, column.getSqlName()))
             .collect(joining(", "));
     return "UPDATE %s %s SET %s%s"
-        .formatted(getConflictClause(), table.name(), assignments, buildKeyFilter());
+        .formatted(getConflictClause(), table.name(), assignments, buildWriteFilter());
   }
 
   private String buildNewValue(ColumnMapping column, String storedValue) {
@@ -381,6 +410,10 @@ final class SqliteRowWriter implements RowWriter {
             .formatted("coalesce(" + storedValue + ", 0)", value, sign);
     return "CASE WHEN %s IS NULL THEN %s %s ELSE %s END"
         .formatted(value, storedValue, integerCase, sum);
+  }
+
+  private String buildWriteFilter() {
+    return buildKeyFilter() + (positions == null ? "" : " AND " + positions.buildCheck());
   }
 
   private String buildKeyFilter() {

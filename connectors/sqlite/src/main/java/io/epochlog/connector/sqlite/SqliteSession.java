@@ -2,12 +2,15 @@ package io.epochlog.connector.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.DatabaseFile;
+import io.epochlog.connector.sql.PositionColumns;
+import io.epochlog.connector.sql.PositionTable;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RolledBackRows;
 import io.epochlog.connector.sql.RowBuffer;
@@ -36,6 +39,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.BusyHandler;
@@ -208,7 +212,8 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
-  public RowWriter createRowWriter(SinkTables tables, List<ColumnMapping> columns)
+  public RowWriter createRowWriter(
+      SinkTables tables, List<ColumnMapping> columns, @Nullable Supplier<KeyOrderRule> rules)
       throws SQLException, SinkException {
     Connection opened = requireNonNull(connection);
     targetTable = SqliteTable.readTable(opened, tables.target());
@@ -218,11 +223,17 @@ final class SqliteSession implements SqlSession {
             opened,
             ColumnMapping.listTargetNames(options.listKeyColumns(columns)),
             ColumnMapping.listTargetNames(columns.subList(0, options.schema().getColumnCount())));
-    rowWriter = new SqliteRowWriter(opened, targetTable, columns, options);
+    rowWriter =
+        new SqliteRowWriter(
+            opened,
+            targetTable,
+            columns,
+            options,
+            rules != null && !options.keyOrder().hasVersion());
     RowWriter writer =
         options.mode() == WriteMode.APPEND
             ? rowWriter
-            : orderKeys(rowWriter, tables, options.listKeyColumns(columns));
+            : orderKeys(rowWriter, tables, options.listKeyColumns(columns), rules);
     RowWriter abortableWriter =
         new RowWriter() {
           @Override
@@ -240,7 +251,11 @@ final class SqliteSession implements SqlSession {
   }
 
   /** Only a collation merges keys: {@link SqliteValues} refuses what an affinity would alter. */
-  private RowWriter orderKeys(RowWriter writer, SinkTables tables, List<ColumnMapping> keyColumns)
+  private RowWriter orderKeys(
+      RowWriter writer,
+      SinkTables tables,
+      List<ColumnMapping> keyColumns,
+      @Nullable Supplier<KeyOrderRule> rules)
       throws SQLException, SinkException {
     List<String> collations = requireNonNull(targetTable).getKeyCollations(keyColumns);
     List<ColumnMapping> inexactColumns =
@@ -256,7 +271,23 @@ final class SqliteSession implements SqlSession {
     Connection opened = requireNonNull(connection);
     TableCatalog catalog = new TableCatalog(this, opened, options);
     return new SqliteKeyTable(opened, catalog, tables.getKeyTable(), keyColumns, collations)
-        .createOrderingWriter(writer, options, describeTable(tables.getKeyTable()));
+        .createOrderingWriter(
+            writer, options, describeTable(tables.getKeyTable()), mergesKeys ? null : rules);
+  }
+
+  @Override
+  public Optional<PositionColumns> findPositionColumns() {
+    return requireNonNull(rowWriter).findPositionColumns().filter(_ -> !mergesKeys);
+  }
+
+  @Override
+  public PositionTable createPositionTable(TableName name) {
+    return new SqlitePositionTable(requireNonNull(connection), name);
+  }
+
+  @Override
+  public void visitAllRows(String sql, Statements.RowVisitor visitor) throws SQLException {
+    Statements.visitRows(requireNonNull(connection), sql, visitor);
   }
 
   @Override

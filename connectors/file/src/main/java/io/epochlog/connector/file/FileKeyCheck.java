@@ -1,0 +1,129 @@
+package io.epochlog.connector.file;
+
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceReader;
+import io.epochlog.client.connector.Split;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.KeyHasher;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Reads all files, and refuses a key that is in two of them. The keys' 128-bit digests are
+ * partitioned into temporary files, so that the heap holds one partition at a time.
+ */
+final class FileKeyCheck {
+  private static final int PARTITION_COUNT = 512;
+  private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  private static final int POLL_ROW_COUNT = 4096;
+  private static final long POLL_BYTES = 1 << 20;
+
+  private final Source source;
+  private final Schema schema;
+  private final List<String> files;
+  private final List<OutputStream> partitions = new ArrayList<>();
+
+  private FileKeyCheck(Source source, Schema schema, List<String> files) {
+    this.source = source;
+    this.schema = schema;
+    this.files = files;
+  }
+
+  /** Throws {@link InvalidOptionException} if two splits of {@code source} have a common key. */
+  static void checkFiles(Source source, Schema schema) throws IOException {
+    List<String> files = source.discoverSplits();
+    if (files.size() < 2) {
+      return;
+    }
+    Path directory = Files.createTempDirectory("epochlog-keys-");
+    try {
+      FileKeyCheck check = new FileKeyCheck(source, schema, files);
+      List<Path> paths =
+          IntStream.range(0, PARTITION_COUNT)
+              .mapToObj(index -> directory.resolve(Integer.toString(index)))
+              .toList();
+      check.writePartitions(paths);
+      for (Path path : paths) {
+        check.checkPartition(path);
+      }
+    } finally {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private void writePartitions(List<Path> paths) throws IOException {
+    try (Closer closer = Closer.create()) {
+      for (Path path : paths) {
+        partitions.add(closer.register(new BufferedOutputStream(Files.newOutputStream(path))));
+      }
+      IntStream.range(0, files.size()).parallel().forEach(this::writeDigests);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Reads up to the file's first invalid record, at which the job stops too. */
+  private void writeDigests(int fileIndex) {
+    KeyHasher hasher = new KeyHasher(schema);
+    RowBatch rows = new RowBatch(schema);
+    ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES);
+    Split split = new Split(files.get(fileIndex), new VnodeRange(0, 1), ByteString.EMPTY);
+    try (SourceReader reader = source.createReader(List.of(split))) {
+      while (reader.getUnfinishedSplitCount() > 0 && reader.getErrors().isEmpty()) {
+        rows.clear();
+        reader.pollRows(rows, POLL_ROW_COUNT, POLL_BYTES);
+        for (int row = 0; row < rows.getRowCount(); row++) {
+          long hash = hasher.computeHash(rows, row);
+          entry
+              .clear()
+              .putLong(hash)
+              .putLong(hasher.computeSecondHash(rows, row))
+              .putInt(fileIndex);
+          partitions.get(Math.floorMod(hash, PARTITION_COUNT)).write(entry.array());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void checkPartition(Path path) throws IOException {
+    Map<UUID, Integer> fileIndexesByDigest = new HashMap<>();
+    try (DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
+      for (long count = Files.size(path) / ENTRY_BYTES; count > 0; count--) {
+        UUID digest = new UUID(input.readLong(), input.readLong());
+        int fileIndex = input.readInt();
+        Integer otherIndex = fileIndexesByDigest.putIfAbsent(digest, fileIndex);
+        if (otherIndex != null && otherIndex != fileIndex) {
+          throw new InvalidOptionException(
+              "partitioned_by_key",
+              "files %s and %s have rows of the same key; put all rows of a key in one file"
+                  .formatted(
+                      files.get(Math.min(otherIndex, fileIndex)),
+                      files.get(Math.max(otherIndex, fileIndex))));
+        }
+      }
+    }
+  }
+}

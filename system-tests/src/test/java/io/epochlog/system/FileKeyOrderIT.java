@@ -1,0 +1,79 @@
+package io.epochlog.system;
+
+import static io.epochlog.system.TestCluster.JOB_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.connector.sql.Statements;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Files whose {@code partitioned_by_key} is not true of their rows. */
+class FileKeyOrderIT {
+  private static final String ONE_SHARD = "a.db";
+  private static final String TWO_SHARDS = "[a.db, b.db]";
+
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(TestCluster.createMinimalLayout(1));
+
+  @Test
+  void stopsAtAKeyOfAnAddedFileThatSharesTheVnodesOfTheFirst() throws Exception {
+    writeFile("1.csv", "id,v\n1,1\n2,1\n");
+    cluster.runCommand("job", "submit", writeJob(16, ONE_SHARD));
+    cluster.runCommand("job", "wait", JOB_NAME);
+    writeFile("2.csv", "id,v\n2,2\n3,2\n");
+
+    cluster.runCommand("job", "update", writeJob(16, ONE_SHARD));
+
+    assertThat(cluster.tryCommand("job", "wait", JOB_NAME).errors())
+        .contains("epochlog sink accept-order events latest");
+    assertThat(cluster.runCommand("sink", "accept-order", JOB_NAME, "latest").lines())
+        .containsExactly("{\"id\":2}");
+    cluster.runCommand("job", "wait", JOB_NAME);
+    try (Connection connection =
+        DriverManager.getConnection("jdbc:sqlite:" + cluster.getDirectory().resolve(ONE_SHARD))) {
+      String query = "SELECT v FROM events ORDER BY id";
+      assertThat(Statements.<Integer>queryRows(connection, query, row -> row.getInt(1)))
+          .containsExactly(1, 2, 2);
+    }
+  }
+
+  @Test
+  void refusesAKeyInTwoFilesThatTheSinkCouldNotDetect() throws Exception {
+    writeFile("1.csv", "id,v\n1,1\n1,2\n");
+    writeFile("2.csv", "id,v\n2,1\n");
+    writeFile("3.csv", "id,v\n3,1\n");
+    cluster.runCommand("job", "submit", "--dry-run", writeJob(16, TWO_SHARDS));
+    cluster.runCommand("job", "submit", "--dry-run", writeJob(2, ONE_SHARD));
+
+    writeFile("3.csv", "id,v\n3,1\n1,3\n");
+
+    assertThat(cluster.tryCommand("job", "submit", writeJob(16, TWO_SHARDS)).errors())
+        .contains("1.csv and ", "3.csv have rows of the same key");
+    assertThat(cluster.tryCommand("job", "submit", writeJob(2, ONE_SHARD)).errors())
+        .contains("1.csv and ", "3.csv have rows of the same key");
+  }
+
+  private String writeJob(int vnodeCount, String paths) throws IOException {
+    return writeFile(
+        "job.yaml",
+        """
+        name: %s
+        parallelism: 2
+        vnodes: %d
+        checkpoint_interval: 100ms
+        backlog_cap: 64MiB
+        schema: {key: [id], columns: [{name: id, type: int64}, {name: v, type: int64}]}
+        source: {type: file, path: "*.csv", format: csv, partitioned_by_key: true}
+        sinks: [{name: latest, type: sqlite, path: %s, table: events, mode: upsert}]
+        """
+            .formatted(JOB_NAME, vnodeCount, paths));
+  }
+
+  private String writeFile(String name, String text) throws IOException {
+    return Files.writeString(cluster.getDirectory().resolve(name), text).toString();
+  }
+}
