@@ -38,7 +38,6 @@ class TopicChangesTest {
 
   private static KafkaCluster cluster;
 
-  private final long startMillis = System.currentTimeMillis() - 60_000;
   private final List<SourceJob> jobs = new ArrayList<>();
   private final KafkaTopic topic = new KafkaTopic(cluster, 1);
   private final SourceSetup setup = new SourceSetup(topic);
