@@ -247,8 +247,9 @@ class KafkaTopicChangesIT {
                   .errors())
           .contains("cleanup.policy includes compact");
       String deletes = ", tombstones: delete";
+      String recordKey = ", fields: {id: $key}, ignore_fields: [id]";
       cluster.runCommand("job", "submit", writeJob("healthy", topic, deletes, UPSERT));
-      cluster.runCommand("job", "submit", writeJob("stopped", topic, "", UPSERT));
+      cluster.runCommand("job", "submit", writeJob("stopped", topic, recordKey, UPSERT));
       assertThat(tryAddSink("healthy", "mode: increment"))
           .contains("cleanup.policy includes compact");
       topic.sendRecords(

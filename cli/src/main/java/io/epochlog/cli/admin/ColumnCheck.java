@@ -1,7 +1,6 @@
 package io.epochlog.cli.admin;
 
 import io.epochlog.cli.common.CommandException;
-import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -11,18 +10,14 @@ import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SchemaMessage;
-import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
-import java.io.IOException;
-import java.util.List;
 
-/** Asks a job's connectors whether they accept another column, since none can be removed again. */
+/** Asks a job's sinks whether they accept another column, since none can be removed again. */
 final class ColumnCheck {
   private ColumnCheck() {}
 
-  /** Throws {@link CommandException} if the source or a sink refuses {@code column}. */
-  static void checkColumn(
-      ConnectorRegistry connectors, JobStatus job, List<SinkSpec> sinks, ColumnMessage column) {
+  /** Throws {@link CommandException} if a sink refuses {@code column}. */
+  static void checkColumn(ConnectorRegistry connectors, JobStatus job, ColumnMessage column) {
     SchemaMessage current = job.getSpec().getSchema();
     if (current.getColumnsList().stream()
         .anyMatch(other -> other.getName().equalsIgnoreCase(column.getName()))) {
@@ -33,14 +28,11 @@ final class ColumnCheck {
       JobSpec widened =
           job.getSpec().toBuilder().setSchema(current.toBuilder().addColumns(column)).build();
       Schema schema = Schemas.fromMessage(widened.getSchema());
-      if (widened.hasSource()) {
-        JobSources.createSource(connectors, widened, sinks).checkAddedColumns();
-      }
       for (SinkStatus sink : job.getSinksList()) {
         ConnectorOptions options = new ConnectorOptions(sink.getConnector());
         connectors.getSinkFactory(options.getType()).createSink(options, schema).checkAddedColumn();
       }
-    } catch (IOException | IllegalArgumentException | InvalidOptionException e) {
+    } catch (IllegalArgumentException | InvalidOptionException e) {
       throw new CommandException(
           "cannot add the column %s to job %s: %s"
               .formatted(column.getName(), job.getName(), e.getMessage()),

@@ -10,7 +10,6 @@ import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.TextTable;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.cli.jobfile.JobFileParser;
-import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
@@ -94,15 +93,15 @@ public final class JobCommand extends AdminCommand {
       @Option(
               names = "--timeout",
               paramLabel = "DURATION",
-              defaultValue = "1m",
-              description = "For each step of an update that waits for the sinks. Default: 1m.")
+              defaultValue = "10s",
+              description = "For each request to the cluster. Default: 10s.")
           Duration timeout,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
     JobUpdater updater =
         new JobUpdater(loadConnectors(), YamlValue.readFile(file), dryRun, allowsReplay);
-    try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
-      updater.updateJob(admin, timeout, this::printLine);
+    try (AdminClient admin = createAdminClient(timeout)) {
+      updater.updateJob(admin, this::printLine);
     }
     if (!dryRun) {
       printDiskWarning();
@@ -315,10 +314,7 @@ public final class JobCommand extends AdminCommand {
             .build();
     changeCluster(
         admin -> {
-          StoredJob job =
-              CatalogTransaction.runTransaction(admin, transaction -> transaction.getJob(jobName));
-          ColumnCheck.checkColumn(
-              loadConnectors(), admin.getDetailedJobStatus(jobName), job.getSinks(), column);
+          ColumnCheck.checkColumn(loadConnectors(), admin.getDetailedJobStatus(jobName), column);
           admin.updateJob(createUpdate(jobName).setAddedColumn(column).build());
         },
         "Job %s has the column %s.".formatted(jobName, columnName));

@@ -43,10 +43,8 @@ public final class JobUpdateParser {
    *
    * @param job the spec after the update
    * @param changes one line for each difference
-   * @param pendingWork see {@link SourceUpdate}
    */
-  public record ParsedUpdate(
-      JobUpdate update, JobSpec job, List<String> changes, String pendingWork) {}
+  public record ParsedUpdate(JobUpdate update, JobSpec job, List<String> changes) {}
 
   private final ConnectorRegistry connectors;
   private final YamlValue root;
@@ -70,7 +68,7 @@ public final class JobUpdateParser {
 
   private ParsedUpdate compareJob() {
     compareSettings();
-    String pendingWork = "";
+
     if (SourceEntry.isExternal(root)) {
       compareSchema(SchemaParser.parseSchema(root.getField("schema")));
       compareSinks();
@@ -92,9 +90,8 @@ public final class JobUpdateParser {
       }
       compareSource(source, state, resolved);
       checkInput(source, compareSinks());
-      pendingWork = resolved.pendingWork();
     }
-    return new ParsedUpdate(update.build(), job.build(), changes, pendingWork);
+    return new ParsedUpdate(update.build(), job.build(), changes);
   }
 
   private void compareSettings() {
@@ -313,9 +310,7 @@ public final class JobUpdateParser {
       entry.section().runConnector(source::checkInput);
       return;
     }
-    if (update.getAddedColumnsCount() > 0) {
-      entry.section().runConnector(source::checkAddedColumns);
-    }
+
     if (update.hasSource() || update.getAddedSplitIdsCount() > 0) {
       entry
           .section()

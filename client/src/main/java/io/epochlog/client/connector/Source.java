@@ -27,9 +27,6 @@ public interface Source {
     checkInput();
   }
 
-  /** Runs if a job gains columns, which may make records valid that no check could read. */
-  default void checkAddedColumns() throws IOException {}
-
   /**
    * Returns those of {@code gained} that the rows before the offsets of {@code splits} may not
    * meet, because they were read without them. No sink that has such a requirement gets those rows.

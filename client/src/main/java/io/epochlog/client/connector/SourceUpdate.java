@@ -7,8 +7,6 @@ import java.util.List;
  *
  * @param options replace the stored options
  * @param addedSplitIds splits that the job gets besides its present ones
- * @param pendingWork what remains to be done, or an empty string. Until it is empty, the command
- *     applies this update and asks the source for the next.
  * @param orderBarrier whether a key may be in another split after the update than before it, so
  *     that a sink that requires key order must not deliver rows of both sides together
  * @param dependsOnOffsets whether the update becomes invalid if the job reads on, as an earlier end
@@ -17,21 +15,11 @@ import java.util.List;
 public record SourceUpdate(
     ConnectorOptions options,
     List<String> addedSplitIds,
-    String pendingWork,
     boolean orderBarrier,
     boolean dependsOnOffsets) {
-  /** Creates an update that stays valid while the job reads on. */
-  public SourceUpdate(
-      ConnectorOptions options,
-      List<String> addedSplitIds,
-      String pendingWork,
-      boolean orderBarrier) {
-    this(options, addedSplitIds, pendingWork, orderBarrier, false);
-  }
-
-  /** Creates a complete update after which each key stays in its split. */
+  /** Creates an update after which each key stays in its split. */
   public SourceUpdate(ConnectorOptions options, List<String> addedSplitIds) {
-    this(options, addedSplitIds, "", false);
+    this(options, addedSplitIds, /* orderBarrier= */ false, /* dependsOnOffsets= */ false);
   }
 
   /** Creates an update that adds no split. */

@@ -112,11 +112,6 @@ public final class KafkaSourceFactory implements SourceFactory {
     return new SourceUpdate(
         merged,
         splitIds,
-        updates.values().stream()
-            .map(SourceUpdate::pendingWork)
-            .filter(work -> !work.isEmpty())
-            .findFirst()
-            .orElse(""),
         updates.values().stream().anyMatch(SourceUpdate::orderBarrier),
         updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets));
   }

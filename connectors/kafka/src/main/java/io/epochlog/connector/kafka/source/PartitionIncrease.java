@@ -66,7 +66,6 @@ final class PartitionIncrease {
         updated,
         TopicSource.listSplitIds(
             options.state().isBounded() ? options.state().endOffsets().size() : partitionCount),
-        "",
         /* orderBarrier= */ isOrdered,
         /* dependsOnOffsets= */ true);
   }

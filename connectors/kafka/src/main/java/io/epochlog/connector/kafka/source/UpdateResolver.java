@@ -67,7 +67,6 @@ final class UpdateResolver {
     return new SourceUpdate(
         updated,
         TopicSource.listSplitIds(state.endOffsets().size()),
-        "",
         /* orderBarrier= */ false,
         /* dependsOnOffsets= */ lowersEnd || (raisesEnd && !state.barrierOffsets().isEmpty()));
   }

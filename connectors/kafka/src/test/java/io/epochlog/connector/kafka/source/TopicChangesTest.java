@@ -258,7 +258,7 @@ class TopicChangesTest {
     assertThatThrownBy(job.createSource()::checkInput).hasMessageContaining("partitions: 3");
     SourceUpdate update = job.updateJob(setup.setOption("partitions", "3"), /* drained= */ false);
     assertThat(update.orderBarrier()).isTrue();
-    assertThat(update.pendingWork()).isEmpty();
+
     assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
   }
 
