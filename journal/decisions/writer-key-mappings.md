@@ -24,3 +24,5 @@ Under a sharded or coordinated sink such a checkpoint is refused when it is prep
 Flink now compares its formulas even while no sink needs key order. Otherwise a sharded sink that is added with the default start, at the backlog, would be refused for an ordinary job.
 
 **Wrong guess:** a barrier would be enough for every keyed mode. In both seeds of the new model test of embedded writers, the text column of an `increment` table ended with an older value. That mode declares no key order, so it read past the barrier. It now waits at the barriers of an external log too. It still accepts one key from several writers at once, whose rows have no order.
+
+The same test failed in 2 of 5 seeds once a versioned `upsert` no longer declared key order. Its rows were right, but deletes and inserts of one key swapped across the barrier, so child rows were lost or kept wrongly. It waits at barriers too.

@@ -34,7 +34,9 @@ public final class OrderBarriers {
     // Where the vnode offsets begin, a key changes its vnode within its split, which concerns every
     // sink.
     List<Long> barriers =
-        waitsAtBarriers(sink.getSpec()) || keepsLatestValues(sink.getSpec())
+        waitsAtBarriers(sink.getSpec())
+                || keepsLatestValues(sink.getSpec())
+                || mayApplyOutdatedDelete(sink.getSpec())
             ? log.getSpec().getOrderBarrierEpochsList()
             : List.of(log.getSpec().getVnodeOffsetEpoch());
     long headEpoch = log.getCommittedEpoch().value();
@@ -216,5 +218,13 @@ public final class OrderBarriers {
    */
   private static boolean keepsLatestValues(SinkSpec sink) {
     return KeyOrderChecks.hasMode(sink, "increment");
+  }
+
+  /**
+   * Versions select a key's row in any order. But an outdated delete that overtakes a newer row
+   * removes the table's other columns and its child rows.
+   */
+  private static boolean mayApplyOutdatedDelete(SinkSpec sink) {
+    return KeyOrderChecks.hasVersionColumn(sink);
   }
 }

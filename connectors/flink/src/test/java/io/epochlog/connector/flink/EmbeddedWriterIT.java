@@ -9,6 +9,7 @@ import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.client.embedded.VnodeMapper;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBuilder;
+import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.KeyedTables.Mode;
 import io.epochlog.testing.RandomChangelog;
 import io.epochlog.testing.RandomChangelog.Change;
@@ -188,7 +189,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
   }
 
   @Test
-  void sinkChecksAKeyThatOneWriterGivesTwoVnodes() throws Exception {
+  void sinkStopsAtAKeyThatOneWriterGivesTwoVnodes() throws Exception {
     submitJob(0, List.of(), Mode.UPSERT);
 
     try (LogClient log = connectClient();
@@ -198,11 +199,11 @@ class EmbeddedWriterIT extends ChangelogFixture {
       commitCuts(log, log.getInitialCheckpoint(), writer);
     }
 
-    assertSinksCheckKeyOrder();
+    assertSinksStop();
   }
 
   @Test
-  void sinkChecksAKeyThatTwoClientsGiveTwoVnodes() throws Exception {
+  void sinkStopsAtAKeyThatTwoClientsGiveTwoVnodes() throws Exception {
     submitJob(0, List.of(new Change(Operation.INSERT, 1, 1L, 5L, null)), Mode.UPSERT);
 
     try (LogClient log = connectClient();
@@ -214,7 +215,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
       commitCuts(log, log.getInitialCheckpoint(), first, second);
     }
 
-    assertSinksCheckKeyOrder();
+    assertSinksStop();
   }
 
   @Test
@@ -247,8 +248,14 @@ class EmbeddedWriterIT extends ChangelogFixture {
     assertThat(hasUnprovenKeyMapping()).isFalse();
   }
 
-  private void assertSinksCheckKeyOrder() {
-    assertThat(fixture.getJob(jobName).getSinksList())
-        .allMatch(sink -> sink.getKeyOrderCheck().equals("sink"));
+  private void assertSinksStop() {
+    JobStatus stopped =
+        fixture.waitForJob(
+            jobName,
+            job ->
+                job.getSinksList().stream()
+                    .allMatch(sink -> sink.getLastError().contains("accept-order")));
+    assertThat(stopped.getSinksList())
+        .allMatch(sink -> sink.getCommittedRows() < stopped.getSavedRows());
   }
 }
