@@ -172,6 +172,13 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public void verifyFirstWrite(TableName table, List<ColumnMapping> columns)
+      throws SQLException, SinkException {
+    new FirstWriteCheck(requireNonNull(connection), requireNonNull(guard), table)
+        .verifyTarget(columns, options.sql());
+  }
+
+  @Override
   public List<String> listRequiredColumns(TableName table) throws SQLException {
     return Relation.listRequiredColumns(requireNonNull(connection), table);
   }

@@ -15,6 +15,9 @@ import org.postgresql.util.ServerErrorMessage;
  * all quote them, so only the SQLSTATE and the names of catalog objects are used.
  */
 final class ServerErrors {
+  static final String DEFERRABLE_KEY_CONDITION =
+      "ON CONFLICT cannot use a deferrable constraint on the key; create it again as NOT DEFERRABLE";
+
   /** Faults of the connection, the transaction, privileges, resources or the server. */
   private static final Pattern OPERATIONAL_STATES = Pattern.compile("(08|25|53|57|58)...|42501");
 
@@ -72,6 +75,9 @@ final class ServerErrors {
     }
     context.describeFunction().ifPresent(details::add);
     details.add("SQLSTATE " + state + "; the server's log has the message");
+    if (state.equals("55000") && "ExecCheckIndexConstraints".equals(error.getRoutine())) {
+      return DEFERRABLE_KEY_CONDITION + details;
+    }
     return CONDITIONS.getOrDefault(
             state, CONDITIONS.getOrDefault(state.substring(0, 2), "server error"))
         + details;

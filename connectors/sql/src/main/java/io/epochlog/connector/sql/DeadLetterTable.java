@@ -83,6 +83,17 @@ final class DeadLetterTable {
     }
   }
 
+  /** Throws if {@code table} lacks a column, or the user may not insert. It writes nothing. */
+  static void checkWriteAccess(Connection connection, TableName table) throws SQLException {
+    Statements.executeSql(
+        connection, "EXPLAIN " + buildInsertSql(table, "NULL, NULL, NULL, NULL, NULL, NULL, NULL"));
+  }
+
+  private static String buildInsertSql(TableName table, String values) {
+    return "INSERT INTO %s (sink_id, _epoch, _vnode, _seq, _op, reason, row_json) VALUES (%s)"
+        .formatted(table, values);
+  }
+
   /** Inserts the letter of {@code row}, unless the table has it. */
   void insertRow(RowBuffer buffer, int row, String reason) throws SQLException, SinkException {
     RowBatch rows = buffer.getRows();
@@ -100,12 +111,7 @@ final class DeadLetterTable {
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       values.put(rows.getSchema().getColumn(index).name(), rows.getColumn(index).getObject(row));
     }
-    String sql =
-        """
-        INSERT INTO %s (sink_id, _epoch, _vnode, _seq, _op, reason, row_json)
-        VALUES (?, ?, ?, ?, ?, ?, ?)
-        """
-            .formatted(table);
+    String sql = buildInsertSql(table, "?, ?, ?, ?, ?, ?, ?");
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       Statements.bindParameters(
           statement,

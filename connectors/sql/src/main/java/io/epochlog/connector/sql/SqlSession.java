@@ -54,6 +54,13 @@ public interface SqlSession {
   /** Returns the NOT NULL columns of {@code table} that no default or trigger can fill. */
   List<String> listRequiredColumns(TableName table) throws SQLException;
 
+  /**
+   * Throws {@code REJECTED} for what only the first write of {@code columns} would show. A dry run
+   * calls it after {@link #createRowWriter}.
+   */
+  void verifyFirstWrite(TableName table, List<ColumnMapping> columns)
+      throws SQLException, SinkException;
+
   /** Returns the columns of {@code table} in order, or nothing if the table does not exist. */
   List<TableColumn> describeTable(TableName table) throws SQLException;
 

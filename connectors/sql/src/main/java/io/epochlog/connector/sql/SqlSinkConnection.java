@@ -145,7 +145,7 @@ public final class SqlSinkConnection implements SinkConnection {
       TableCatalog catalog = new TableCatalog(session, connection, options);
       names = resolveNames(catalog);
       prepareTables(connection, catalog, names.target(), names.progress());
-      catalog.verifyRequiredColumns(names.target());
+      catalog.verifyFirstWrite(names.target());
     } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
     }

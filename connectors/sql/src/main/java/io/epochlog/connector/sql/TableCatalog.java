@@ -88,12 +88,21 @@ public final class TableCatalog {
     return mappings;
   }
 
+  /** Throws, for a dry run, what would stop the sink at its first row or its first dead letter. */
+  void verifyFirstWrite(TableName table) throws SQLException, SinkException {
+    List<ColumnMapping> columns = matchColumns(table, session.describeTable(table));
+    verifyRequiredColumns(table, ColumnMapping.listTargetNames(columns));
+    session.verifyFirstWrite(table, columns);
+    if (options.deadLetterTable() != null) {
+      DeadLetterTable.checkWriteAccess(connection, resolveName(options.deadLetterTable()));
+    }
+  }
+
   /**
    * Throws if the table would reject every row, because it requires a column that the log lacks.
    */
-  void verifyRequiredColumns(TableName table) throws SQLException, SinkException {
-    List<String> writtenNames =
-        ColumnMapping.listTargetNames(matchColumns(table, session.describeTable(table)));
+  private void verifyRequiredColumns(TableName table, List<String> writtenNames)
+      throws SQLException, SinkException {
     for (String name : session.listRequiredColumns(table)) {
       // A keyed mode can still update the existing rows.
       if (!writtenNames.contains(name)

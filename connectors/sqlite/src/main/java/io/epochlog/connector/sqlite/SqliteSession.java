@@ -140,6 +140,12 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
+  public void verifyFirstWrite(TableName table, List<ColumnMapping> columns)
+      throws SQLException, SinkException {
+    requireNonNull(targetTable).verifyStrictTypes(requireNonNull(connection), columns);
+  }
+
+  @Override
   public List<String> listRequiredColumns(TableName table) throws SQLException {
     SqliteTable definition = SqliteTable.readTable(requireNonNull(connection), table);
     String sql = "SELECT name FROM pragma_table_info(?) WHERE \"notnull\" AND dflt_value IS NULL";

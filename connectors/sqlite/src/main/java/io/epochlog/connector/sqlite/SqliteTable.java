@@ -2,10 +2,12 @@ package io.epochlog.connector.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -78,6 +80,30 @@ record SqliteTable(
                 row.getBoolean(4),
                 /* isAlwaysIdentity= */ false),
         table.name());
+  }
+
+  /**
+   * Throws {@code REJECTED} if the table is STRICT, and so would refuse every value of a column.
+   */
+  void verifyStrictTypes(Connection connection, List<ColumnMapping> columns)
+      throws SQLException, SinkException {
+    String sql = "SELECT strict FROM pragma_table_list(?)";
+    if (!Statements.queryRows(connection, sql, row -> row.getBoolean(1), name.name())
+        .contains(true)) {
+      return;
+    }
+    for (ColumnMapping column : columns) {
+      String typeName = column.target().typeName();
+      ColumnType type = column.source().type();
+      if (!typeName.isEmpty()
+          && typeName.equals("BLOB") != (type.kind() == ColumnType.Kind.BYTES)) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "column %s (%s) of the STRICT table %s cannot hold the schema's type %s"
+                .formatted(column.getSqlName(), typeName, name, type),
+            null);
+      }
+    }
   }
 
   static SqliteTable readTable(Connection connection, TableName table) throws SQLException {
