@@ -7,6 +7,7 @@ import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import java.io.IOException;
@@ -65,6 +66,21 @@ class RetentionRestartTest {
     assertThat(coordinator.getJob().getRetainedBytes()).isZero();
   }
 
+  @Test
+  void doesNotTakeADelayedClaimAtANewLeaderForARestore() {
+    ReportSinkTaskRequest.Builder report =
+        createClaim(/* holdsRow= */ false).setAcknowledgedEpochSum(0);
+    coordinator.restartLeadership();
+
+    ReportSinkTaskResponse response = sendReport(report);
+
+    assertThat(response.hasClaimVerdict()).isFalse();
+    report.setAcknowledgedEpochSum(response.getTruncatedEpochSum());
+    assertThat(sendReport(report).getClaimVerdict().getStopReason())
+        .as("a claim that its sink task repeats")
+        .contains("sink rewind");
+  }
+
   /** Returns a coordinator whose sink committed one row 50 s ago. */
   private static ScriptedCoordinator createCoordinator(FeatureLevel level) {
     ScriptedCoordinator created = new ScriptedCoordinator(level, sink -> sink.setMaxConnections(1));
@@ -83,6 +99,10 @@ class RetentionRestartTest {
   }
 
   private ClaimVerdict claimVnodes(boolean holdsRow) {
+    return sendReport(createClaim(holdsRow)).getClaimVerdict();
+  }
+
+  private ReportSinkTaskRequest.Builder createClaim(boolean holdsRow) {
     String nodeId =
         coordinator.getAssignments("worker-0").getReadersCount() > 0 ? "worker-0" : "worker-1";
     ReportSinkTaskRequest.Builder report =
@@ -94,10 +114,13 @@ class RetentionRestartTest {
     for (long sequence : log.getSaved().getSequences(log.getAllVnodes())) {
       report.getClaimBuilder().addNextSequences(holdsRow ? sequence : 0);
     }
+    return report;
+  }
+
+  private ReportSinkTaskResponse sendReport(ReportSinkTaskRequest.Builder report) {
     return coordinator
         .call(SinkTaskMessages.createReportRequest(report))
         .getReportSinkTasks()
-        .getSinkTasks(0)
-        .getClaimVerdict();
+        .getSinkTasks(0);
   }
 }

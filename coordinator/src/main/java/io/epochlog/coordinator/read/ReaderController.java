@@ -374,7 +374,7 @@ public final class ReaderController {
     scheduler.recordSinkTaskBytes(report.getMinMemoryBytes());
     sinkTask.recordReport(report, backgroundCommands);
     retention.recordConfirmation(sinkTask.getRange(), report.getConfirmedTimeMs());
-    if (!report.hasClaim()) {
+    if (!report.hasClaim() || sinkTask.mayPrecedeTruncation(report)) {
       return completedFuture(createSinkTaskResponse(sinkTask).build());
     }
     return claims

@@ -240,6 +240,23 @@ final class SinkTaskSession {
         getRange());
   }
 
+  /**
+   * Returns whether {@code report} may precede truncations that an earlier leader has received. Its
+   * claim gets no verdict, and a sink task that still waits for one repeats it.
+   */
+  boolean mayPrecedeTruncation(ReportSinkTaskRequest report) {
+    if (startTracker != null || !report.hasAcknowledgedEpochSum()) {
+      return false;
+    }
+    long epochSum = sink.sumTruncatedEpochs(getRange());
+    return epochSum < report.getAcknowledgedEpochSum()
+        || epochSum > Math.max(report.getAcknowledgedEpochSum(), sumReportedEpochs(report));
+  }
+
+  private static long sumReportedEpochs(ReportSinkTaskRequest report) {
+    return report.getTruncation().getEpochsList().stream().mapToLong(Long::longValue).sum();
+  }
+
   void recordReport(ReportSinkTaskRequest report, CommandQueue commands) {
     requireNoLaterReport(
         lastSentAtNanos.isEmpty() || report.getSentAtNanos() - lastSentAtNanos.getAsLong() >= 0);
@@ -262,8 +279,7 @@ final class SinkTaskSession {
     }
     progress = report.getProgress();
     lastReportActiveNanos = term.getActiveNanos();
-    if (report.getTruncation().getEpochsList().stream().mapToLong(Long::longValue).sum()
-        > sink.sumTruncatedEpochs(getRange())) {
+    if (sumReportedEpochs(report) > sink.sumTruncatedEpochs(getRange())) {
       require(
           report.getTruncation().getVnodes().equals(VnodeRanges.toMessage(getRange())),
           ErrorCode.INVALID_ARGUMENT,

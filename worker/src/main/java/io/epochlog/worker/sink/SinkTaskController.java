@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.ClaimReport;
@@ -193,6 +194,10 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setProgress(committer.measureProgress());
     if (state instanceof AwaitingVerdict awaiting) {
       report.setClaim(awaiting.claim());
+      if (FeatureLevel.fromNumber(sinkTask.assignment().getFeatureLevel())
+          .isAtLeast(FeatureLevel.V0_4)) {
+        report.setAcknowledgedEpochSum(acknowledgedEpochSum);
+      }
     }
     if (committedPoints != null
         && committedPoints.getEpochsList().stream().mapToLong(Long::longValue).sum()
