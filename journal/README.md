@@ -16,11 +16,14 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Consensus under the coordinator](decisions/coordinator-consensus.md)
 - [Coordinator protocol and metadata](decisions/coordinator-protocol.md)
 - [Encoding `COPY` by column](decisions/copy-encoding.md)
+- [A dead letter's content is durable before its record is passed](decisions/dead-letter-backups.md)
 - [A foreign key makes dead letters only if the user lists it](decisions/declared-foreign-keys.md)
 - [Degraded coordinators](decisions/degraded-coordinators.md)
 - [Disk budget](decisions/disk-budget.md)
+- [A dry run prepares the sink's tables and rolls back](decisions/dry-run-of-sinks.md)
 - [External checkpoints and the Flink sink](decisions/external-checkpoints.md)
 - [Fault testing on real processes](decisions/fault-testing.md)
+- [A replicated feature level replaces the stop for each upgrade](decisions/feature-level.md)
 - [File source](decisions/file-source.md)
 - [Finding and fetching a reader's blocks](decisions/finding-blocks.md)
 - [Changelogs and unsafe jobs in the Flink sink](decisions/flink-changelogs.md)
@@ -33,6 +36,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [JVM options by machine size](decisions/jvm-defaults.md)
 - [Dead letters, lag and several topics](decisions/kafka-dead-letters-and-lag.md)
 - [Fetch requests in place of Kafka's consumer](decisions/kafka-fetch-requests.md)
+- [Exact checks of key order and of compaction gaps in the Kafka source](decisions/kafka-key-order.md)
 - [Key order when a topic gains partitions](decisions/kafka-partition-growth.md)
 - [The Kafka source](decisions/kafka-source.md)
 - [Keys beyond memory](decisions/keys-beyond-memory.md)
@@ -43,10 +47,12 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Memory budget of a worker](decisions/memory-budget.md)
 - [Missing sink progress](decisions/missing-sink-progress.md)
 - [Names and packages](decisions/names-and-packages.md)
+- [Writers never infer a delete](decisions/no-inferred-deletes.md)
 - [Metrics, the dashboard and inspection](decisions/operations.md)
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
+- [A restore checks whether a prepared successor was stored](decisions/restore-of-a-predecessor.md)
 - [Retention and rewind](decisions/retention-and-rewind.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
 - [Simulator](decisions/simulator.md)
@@ -63,7 +69,9 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Judging workers by their work](decisions/worker-health.md)
 - [Warming up a new worker](decisions/worker-warm-up.md)
 - [The write path](decisions/write-path.md)
+- [A new leader adopts the writers](decisions/writer-adoption.md)
 - [One control path for internal and external writers](decisions/writer-control-path.md)
+- [Each external checkpoint states its key mapping](decisions/writer-key-mappings.md)
 - [Writing without a zone](decisions/zones.md)
 
 ## measurements
@@ -122,7 +130,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A failed Raft fsync, a restart and a reboot lost every later checkpoint](bugs/blobs/failed-fsync-then-reboot.md)
 - [A job stayed throttled behind one full blob node](bugs/blobs/job-stuck-behind-one-full-node.md)
 - [A lossy writer got a healthy blob node excluded](bugs/blobs/lossy-writer-excludes-blob-node.md)
-- [A lost zone on full disks throttles a job inside its share (open)](bugs/blobs/lost-zone-throttles-inside-share.md)
+- [A lost zone on full disks throttles a job inside its share](bugs/blobs/lost-zone-throttles-inside-share.md)
 - [One failed write stopped checkpoints for 10 s](bugs/blobs/one-failed-write-stops-checkpoints.md)
 - [Saved rows stayed on one replica until the next checkpoint](bugs/blobs/open-blobs-wait-for-checkpoint.md)
 - [One blob took half of a node](bugs/blobs/oversized-blob.md)
@@ -176,6 +184,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A Flink batch job commits twice after a failover](bugs/flink/batch-failover-commits-twice.md)
 - [An engine's checkpoint that exceeds its disk share stops the job](bugs/flink/checkpoint-exceeds-disk-share.md)
 - [Closed writers keep their direct memory](bugs/flink/closed-writers-keep-memory.md)
+- [A lambda mapper wrote every record of a changelog as an insert](bugs/flink/default-operation-ignores-row-kind.md)
 - [A restore within an update committed wrong rows after a field was renamed](bugs/flink/flink-changed-record-class.md)
 - [A job manager failover during `flink stop` doubled every row](bugs/flink/flink-failover-during-stop.md)
 - [A Flink changelog job could not restore with one more column](bugs/flink/flink-held-records-block-restore.md)
@@ -203,6 +212,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A null value became an insert of nulls](bugs/formats/connect-null-root.md)
 - [`$key` stored Kafka Connect's envelope](bugs/formats/connect-scalar-key.md)
 - [A correction could not set a `$event` column](bugs/formats/correction-event-columns.md)
+- [A generated column became null, and a waiting event doubled its row](bugs/formats/debezium-absent-fields.md)
 - [An outage emptied the sample of a Debezium snapshot's columns](bugs/formats/debezium-incomplete-sample.md)
 - [An infinite timestamp was stored as the year 294247](bugs/formats/debezium-infinite-timestamp.md)
 - [Five kinds of table differ from their Debezium copy](bugs/formats/debezium-misstated-rows.md)
@@ -277,9 +287,11 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The watch after a partitioner mismatch missed keys that were written early](bugs/kafka/kafka-watch-lookback.md)
 - [The watch after a partitioner mismatch guessed where key order began](bugs/kafka/kafka-watch-start-by-timestamp.md)
 - [Moved rows and second file jobs put keys into two shards](bugs/kafka/key-in-two-shards.md)
+- [A Kafka quota counted as an outage](bugs/kafka/quota-counts-as-outage.md)
 - [An added column bypassed the check for moved keys](bugs/kafka/rejected-records-escape-key-check.md)
 - [A late sink got rows that were not saved under its requirements](bugs/kafka/sink-add-after-growth.md)
 - [`trust_timestamps` misordered keys whose own timestamps were right](bugs/kafka/trust-timestamps-misorders.md)
+- [An unknown lag was shown as 0](bugs/kafka/unknown-lag-shown-as-zero.md)
 - [An update without `partitions` cancelled the staged release](bugs/kafka/update-without-partitions.md)
 
 ## bugs/log
@@ -297,14 +309,16 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Uncommitted cuts exhaust the heaps of coordinators and readers](bugs/log/many-cuts-exhaust-heaps.md)
 - [Historical reads had no rate limit by default](bugs/log/no-default-read-limit.md)
 - [Rows with many null strings exhausted the heap](bugs/log/null-strings-exhaust-heap.md)
-- [Open simulator seeds](bugs/log/open-simulator-seeds.md)
 - [A lane that started paused could wait for ever](bugs/log/paused-lane-waits-on-negative-clock.md)
 - [A simulated slow write outlasted the faults](bugs/log/simulated-write-outlasts-faults.md)
+- [Five failing seeds were errors of the checkers](bugs/log/simulator-checker-errors.md)
 - [A leader's slow clock exempted the backlog from the read limit](bugs/log/slow-clock-bypasses-read-limit.md)
+- [A connection reset in the TLS handshake closed a writer](bugs/log/tls-reset-closes-writer.md)
 - [A deposed leader's answer started a writer twice in one generation](bugs/log/writer-starts-twice.md)
 
 ## bugs/retention
 
+- [A new leader took a delayed claim for a restore](bugs/retention/delayed-claim-at-a-new-leader.md)
 - [A failed fsync on a blob node released a long retention](bugs/retention/disk-error-releases-retention.md)
 - [A briefly full disk released a long retention](bugs/retention/full-disk-releases-retention.md)
 - [Blob nodes that started late released the retention](bugs/retention/late-blob-nodes-release-retention.md)
