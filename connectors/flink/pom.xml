@@ -13,6 +13,7 @@
   <description>A Flink sink. Jobs use the jar with the classifier "shaded".</description>
 
   <properties>
+    <forkCount>0.15C</forkCount>
     <!-- This module runs inside users' JVMs. -->
     <maven.compiler.release>17</maven.compiler.release>
     <flink.oldest.version>1.20.3</flink.oldest.version>

@@ -102,16 +102,7 @@ public final class Worker {
             connectors,
             segments,
             this::handleFailure);
-    PollAssignmentsRequest registration =
-        PollAssignmentsRequest.newBuilder()
-            .setWorker(identity)
-            .setNewProcess(true)
-            .setVariableNames(VariableNames.newBuilder().addAllNames(runtime.getVariableNames()))
-            .setFailureDomain(config.failureDomain())
-            .setProcessorCount(runtime.getProcessorCount())
-            .setSinkTaskMemoryBytes(
-                ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
-            .build();
+    PollAssignmentsRequest registration = createRegistration(runtime, config, options, identity);
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
     writers.setClosedWriterListener(
         closed -> controlLoop.execute(() -> poller.setClosedWriters(closed)));
@@ -131,6 +122,19 @@ public final class Worker {
                 .cluster()
                 .coordinators()
                 .forEach(node -> writeEndpoint.connect(node.rpcAddress())));
+  }
+
+  private static PollAssignmentsRequest createRegistration(
+      NodeRuntime runtime, NodeConfig config, WorkerOptions options, WorkerIdentity identity) {
+    return PollAssignmentsRequest.newBuilder()
+        .setWorker(identity)
+        .setNewProcess(true)
+        .setVariableNames(VariableNames.newBuilder().addAllNames(runtime.getVariableNames()))
+        .setFailureDomain(config.failureDomain())
+        .setProcessorCount(runtime.getProcessorCount())
+        .setSinkTaskMemoryBytes(
+            ConnectionMemory.computeTargetBytes(options.readers().memory().connectionBytes()))
+        .build();
   }
 
   /** Starts a worker on {@code runtime}, which the caller closes after {@link #stop}. */
