@@ -29,7 +29,7 @@ final class ColumnCheck {
           job.getSpec().toBuilder().setSchema(current.toBuilder().addColumns(column)).build();
       Schema schema = Schemas.fromMessage(widened.getSchema());
       for (SinkStatus sink : job.getSinksList()) {
-        ConnectorOptions options = new ConnectorOptions(sink.getConnector());
+        ConnectorOptions options = connectors.createOptions(sink.getConnector());
         connectors.getSinkFactory(options.getType()).createSink(options, schema).checkAddedColumn();
       }
     } catch (IllegalArgumentException | InvalidOptionException e) {
