@@ -62,6 +62,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [SQL sinks](decisions/sql-sinks.md)
 - [Small commits in the SQL sinks](decisions/sql-small-commits.md)
 - [Tables that lose, skip or quote rows](decisions/sql-table-checks.md)
+- [A SQL target records its writers](decisions/table-ownership.md)
 - [Progress on every attempt](decisions/transaction-size.md)
 - [Transport](decisions/transport.md)
 - [Unspent read budget](decisions/unspent-read-budget.md)
@@ -365,7 +366,6 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A missing partition or a late parent row made dead letters of valid rows](bugs/sql/late-parent-makes-dead-letters.md)
 - [An index build on an old partition stopped the sink](bugs/sql/locks-of-unwritten-partitions.md)
 - [A new job brought a deleted key back at an older version](bugs/sql/new-job-restores-deleted-key.md)
-- [Open bugs in the SQL sinks' succession](bugs/sql/open-sql-succession-bugs.md)
 - [The connection probe asked a standby](bugs/sql/probe-asks-standby.md)
 - [Several kinds of rejected row were neither named nor dead-lettered](bugs/sql/rejected-row-not-isolated.md)
 - [A removed sink was never fenced in its target](bugs/sql/removed-sink-not-fenced.md)
