@@ -306,7 +306,15 @@ public final class JobUpdateParser {
     Source source = entry.createSource(connectors, spec, sinks);
     int splitCount = stored.record().getSplitsCount() + update.getAddedSplitIdsCount();
     entry.section().runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitCount, sinks));
-    if (stored.gainsRequirement(connectors, update.getSinksList())) {
+    boolean gainsRequirement = stored.gainsRequirement(connectors, update.getSinksList());
+    if (gainsRequirement
+        || update.getAddedSplitIdsCount() > 0
+        || stored.getSpec().getSource().getChecksKeyPlacement()) {
+      entry
+          .section()
+          .runConnector(() -> SourceEntry.checkSplitCount(connectors, spec, splitCount, sinks));
+    }
+    if (gainsRequirement) {
       entry.section().runConnector(source::checkInput);
       return;
     }
