@@ -41,3 +41,7 @@ The target is missed with deletes. My guess was about 15%. Once the position tab
 ## Plug-in sinks
 
 Refusing every keyed plug-in would break working jobs, and a warning checks nothing. A plug-in without `KeyOrderCheckingSink` therefore gives its source `FIXED_SPLIT_PER_KEY`, as a sharded sink does. That covers Kafka and files. It does not cover an external writer's own mapping, or a plug-in source that ignores the requirement.
+
+## Dropped barriers
+
+A new barrier drops the released ones, but the retained rows still follow the last of those, so the job keeps it. I first kept it only for jobs with a keyed sink. Four of 1,500 seeds of the simulator's scenario `key-order` (467, 721, 765 and 1430) then added such a sink after the barrier was gone. Every job keeps it now.

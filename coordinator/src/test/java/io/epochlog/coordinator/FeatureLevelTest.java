@@ -33,6 +33,31 @@ class FeatureLevelTest {
   }
 
   @Test
+  void holdsASinkThatChecksKeyOrderUntilTheRaise() {
+    ScriptedCoordinator keyed =
+        new ScriptedCoordinator(V0_3, sink -> sink.addInputRequirements("KEY_ORDER"));
+    keyed.commitBlob(100);
+    assertThat(pollThroughEpoch(keyed)).isZero();
+    assertThat(keyed.getStatus().getJobs(0).getSinks(0).getLastError())
+        .contains("check of key order", "cluster finalize-upgrade");
+
+    keyed.getLog().setFollowerVersion(NodeVersions.CURRENT);
+    keyed.call(createRaise(V0_4.getNumber()));
+    keyed.runFor(Duration.ofMillis(300));
+
+    assertThat(pollThroughEpoch(keyed)).isPositive();
+  }
+
+  private static long pollThroughEpoch(ScriptedCoordinator leader) {
+    Request.Builder poll = Request.newBuilder();
+    poll.getPollLogBuilder()
+        .setSinkTask(
+            ScriptedCoordinator.getSinkTaskId(
+                "worker-0", leader.getAssignments("worker-0").getReaders(0)));
+    return leader.call(poll).getPollLog().getThroughEpoch();
+  }
+
+  @Test
   void restartKeepsTheLevel() throws IOException {
     coordinator.getLog().setFollowerVersion(NodeVersions.CURRENT);
     coordinator.restartFromSnapshot();

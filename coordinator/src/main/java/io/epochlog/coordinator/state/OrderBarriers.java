@@ -146,10 +146,8 @@ public final class OrderBarriers {
    */
   @StateMachineOnly
   public static void prepareChecks(LogState log) {
-    if (!log.getSpec().hasReleasedBarrierEpoch()
-        && log.getSinks().stream()
-            .map(SinkState::getSpec)
-            .anyMatch(sink -> waitsAtBarriers(sink) || KeyOrderChecks.hasVersionColumn(sink))) {
+    // Also without a keyed sink, because one may be added at the retained rows.
+    if (!log.getSpec().hasReleasedBarrierEpoch()) {
       log.setSpec(log.getSpec().toBuilder().setReleasedBarrierEpoch(0).build());
     }
     VnodeOffsets.enableIfNeeded(log);
