@@ -24,6 +24,8 @@ The first version let a partition adopt the rules that all claims of the checkpo
 
 A sample remains at the submission, but only to choose between two exact checks. An empty topic gets the sink's, since the source's would stop a custom partitioner.
 
+On one thread, converting a JSON record with six integer columns took 361 to 377 ns without the check and 451 to 532 ns with it, in five alternating runs of 3 million records on a busy machine. The check copies each key for the hash, and has not been optimized. The sample and the partitioner check of 0.3.0, which it replaces, were not timed.
+
 ## Barriers
 
 The sink's check excuses every move across a barrier, so a wrong barrier hides a wrong row.

@@ -42,7 +42,7 @@ class KafkaKeyOrderModelIT {
   /** Shifts all seeds, for further runs. */
   private static final long SEED_OFFSET = Long.getLong("seedOffset", 0);
 
-  private enum Producer {
+  enum Producer {
     /** The Java client's partitioner, on a topic with records, which the source checks. */
     DEFAULT,
     /** An unknown partitioner, which the sink checks. */
@@ -59,7 +59,7 @@ class KafkaKeyOrderModelIT {
     UPDATE_JOB
   }
 
-  private enum Ending {
+  enum Ending {
     MOVED_KEY,
     INCREASE_WITH_UNREAD_RECORDS
   }
