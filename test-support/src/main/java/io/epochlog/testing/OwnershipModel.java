@@ -118,7 +118,13 @@ final class OwnershipModel {
         spareTable = source;
         contract.copyRows(source, table);
         job.replaceSink(drawOptions(), ReplacementKind.REPLACED);
-        SqlOwnershipContract.assertStops(job).as("%s", steps).contains("--key-table", keyTable);
+        try (SinkDriver stopped = job.createDriver(0)) {
+          SinkContract.assertFailure(
+                  SinkException.Kind.REJECTED,
+                  () -> stopped.claimVnodesFrom(vnode -> sequences[vnode]))
+              .as("%s", steps)
+              .contains("--key-table", keyTable);
+        }
         job.chooseKeyTable(keyTable);
       }
     }
