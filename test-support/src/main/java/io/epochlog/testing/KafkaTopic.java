@@ -133,9 +133,18 @@ public final class KafkaTopic implements AutoCloseable {
   /** Limits the fetches of {@code clientId} from all topics of the cluster. */
   public void setFetchQuota(String clientId, double bytesPerSecond)
       throws ExecutionException, InterruptedException {
+    setQuota(clientId, new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond));
+  }
+
+  /** Limits the writes of {@code clientId} to all topics of the cluster. */
+  public void setProduceQuota(String clientId, double bytesPerSecond)
+      throws ExecutionException, InterruptedException {
+    setQuota(clientId, new ClientQuotaAlteration.Op("producer_byte_rate", bytesPerSecond));
+  }
+
+  private void setQuota(String clientId, ClientQuotaAlteration.Op limit)
+      throws ExecutionException, InterruptedException {
     ClientQuotaEntity client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, clientId));
-    ClientQuotaAlteration.Op limit =
-        new ClientQuotaAlteration.Op("consumer_byte_rate", bytesPerSecond);
     admin.alterClientQuotas(List.of(new ClientQuotaAlteration(client, List.of(limit)))).all().get();
   }
 

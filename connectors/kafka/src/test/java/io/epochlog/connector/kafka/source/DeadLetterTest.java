@@ -79,6 +79,28 @@ class DeadLetterTest {
         .containsExactly("0", "1");
   }
 
+  @Test
+  void restoresABackupOfAJobThatMapsFields() throws Exception {
+    setup.setOption("fields.id", "event_id");
+    topic.sendValues(0, List.of("invalid", "{\"event_id\": 1, \"v\": 1}"));
+    try (SourceJob job = submitJob()) {
+      job.resumeJob().pollRows(1);
+      topic.deleteRecords(0, 1);
+      job.runMonitor();
+    }
+
+    assertThat(letters.readRecords()).map(ConsumerRecord::value).containsExactly("invalid");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"compact", "compact,delete"})
+  void refusesACompactedLetterTopic(String cleanupPolicy) throws Exception {
+    letters.setConfigs(Map.of("cleanup.policy", cleanupPolicy));
+
+    assertThatThrownBy(this::submitJob)
+        .hasMessageContainingAll(letters.getName(), "cleanup.policy=delete");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void stopsAtARecordThatIsTooLargeForALetter(boolean raisesLimit) throws Exception {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -56,6 +57,36 @@ class QuotaTest {
                   || !driver.getReader().getErrors().isEmpty());
 
       assertThat(driver.getReader().getErrors()).isEmpty();
+    }
+  }
+
+  /** The quota needs 30 s for the pending letters, which is ten times the source's timeout. */
+  @Test
+  @Tag("slow")
+  void writesEachDeadLetterWhileAQuotaDelaysTheProducer() throws Exception {
+    List<String> invalidValues =
+        IntStream.range(0, RECORD_COUNT).mapToObj(index -> "x".repeat(20_000) + index).toList();
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      setup
+          .setOption("dead_letter_topic", letters.getName())
+          .setOption("properties.client.id", "letters");
+      try (SourceJob job = new SourceJob(setup.resolveOptions(), InputRequirement.EVERY_RECORD)) {
+        topic.sendValues(0, invalidValues);
+        topic.sendValues(0, List.of(SourceJob.formatRow(1, 1)));
+        job.resumeJob().pollRows(1);
+        letters.setProduceQuota("letters", 100_000);
+
+        job.runMonitor();
+        assertThat(letters.readRecords().size())
+            .as("the letters of the first transaction")
+            .isBetween(1, RECORD_COUNT - 1);
+        new KafkaSourceFactory()
+            .writePendingOutput(job.getState(/* active= */ true, /* drained= */ true));
+      }
+
+      assertThat(letters.readRecords())
+          .map(letter -> letter.value().hashCode())
+          .isEqualTo(invalidValues.stream().map(String::hashCode).toList());
     }
   }
 }

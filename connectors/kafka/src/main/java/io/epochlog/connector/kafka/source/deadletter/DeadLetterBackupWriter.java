@@ -43,6 +43,7 @@ public final class DeadLetterBackupWriter {
   private final BlockingDeque<Request> requests = new LinkedBlockingDeque<>();
 
   private boolean running;
+  private volatile long acknowledgementNanos = System.nanoTime();
 
   /** Creates a writer, without I/O. */
   public DeadLetterBackupWriter(KafkaOptions options) {
@@ -62,6 +63,11 @@ public final class DeadLetterBackupWriter {
       running = true;
     }
     return request.result();
+  }
+
+  /** Returns the time since the broker last acknowledged a backup of any partition. */
+  long getNanosSinceAcknowledgement() {
+    return System.nanoTime() - acknowledgementNanos;
   }
 
   private synchronized boolean continueRunning() {
@@ -118,15 +124,20 @@ public final class DeadLetterBackupWriter {
   /** A record above {@code batchBytes} is sent alone, because its refusal fails all unsent ones. */
   private List<Request> takeRequests(int batchBytes) {
     List<Request> taken = new ArrayList<>();
-    while (!requests.isEmpty()
-        && DeadLetterProducers.estimateBytes(requests.getFirst().backup()) <= batchBytes) {
+    long takenBytes = 0;
+    while (!requests.isEmpty() && takenBytes < DeadLetterProducers.MAX_UNFLUSHED_BYTES) {
+      long backupBytes = DeadLetterProducers.estimateBytes(requests.getFirst().backup());
+      if (backupBytes > batchBytes) {
+        break;
+      }
+      takenBytes += backupBytes;
       taken.add(requests.remove());
     }
     return taken.isEmpty() ? List.of(requests.remove()) : taken;
   }
 
   /** Completes each of {@code taken}, and returns whether all have succeeded. */
-  private static boolean sendRequests(KafkaProducer<byte[], byte[]> producer, List<Request> taken) {
+  private boolean sendRequests(KafkaProducer<byte[], byte[]> producer, List<Request> taken) {
     try {
       List<Future<RecordMetadata>> acknowledgements =
           taken.stream().map(request -> producer.send(request.backup())).toList();
@@ -138,6 +149,7 @@ public final class DeadLetterBackupWriter {
             .result()
             .complete(Uninterruptibles.getUninterruptibly(acknowledgements.get(index)));
       }
+      acknowledgementNanos = System.nanoTime();
       return true;
     } catch (Throwable failure) {
       taken.forEach(request -> request.result().completeExceptionally(failure));

@@ -7,6 +7,7 @@ import io.epochlog.connector.kafka.source.TopicAdmin;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
+import org.apache.kafka.common.config.TopicConfig;
 
 /**
  * Where rejected records go.
@@ -35,13 +36,31 @@ public record DeadLetterOptions(String topic, String id) {
     return !topic.isEmpty();
   }
 
-  /** Throws unless the topic exists in the cluster of {@code sources}, and is none of them. */
+  /**
+   * Throws unless the topic exists in the cluster of {@code sources}, is none of them, and is not
+   * known to be compacted.
+   */
   public void checkTopic(List<KafkaOptions> sources) throws IOException {
     if (sources.stream().anyMatch(source -> source.topic().equals(topic))) {
       throw new InvalidOptionException(TOPIC, "expected a topic that the job does not read");
     }
-    if (isEnabled() && !TopicAdmin.runQuery(sources.getFirst(), admin -> admin.hasTopic(topic))) {
-      throw new InvalidOptionException(TOPIC, "topic " + topic + " does not exist; create it");
+    if (!isEnabled()) {
+      return;
+    }
+    if (!TopicAdmin.runQuery(sources.getFirst(), admin -> admin.hasTopic(topic))) {
+      throw new InvalidOptionException(
+          TOPIC,
+          "topic %s does not exist, or the principal may not describe it; create it, and grant Write on it"
+              .formatted(topic));
+    }
+    String cleanupPolicy =
+        TopicAdmin.runQuery(sources.getFirst(), admin -> admin.fetchConfigs(topic))
+            .get(TopicConfig.CLEANUP_POLICY_CONFIG);
+    if (cleanupPolicy != null && cleanupPolicy.contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+      throw new InvalidOptionException(
+          TOPIC,
+          "topic %s is compacted, so it would keep only the last dead letter of each key, and refuse those without a key; set its cleanup.policy=delete"
+              .formatted(topic));
     }
   }
 }

@@ -16,6 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates the transactional producers of the dead-letter topic. */
 final class DeadLetterProducers {
+  /** Lets a transaction end before its timeout while a quota delays its records. */
+  static final int MAX_UNFLUSHED_BYTES = 128 << 10;
+
+  /**
+   * A quota also delays the requests that end a transaction, so they may take as long as Kafka's
+   * default {@code transaction.timeout.ms}. {@link #fetchBatchBytes} detects an outage sooner.
+   */
+  private static final long MIN_BLOCK_MILLIS = 60_000;
+
   private static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int BATCH_OVERHEAD_BYTES = 128;
   private static final int HEADER_OVERHEAD_BYTES = 10;
@@ -40,7 +49,9 @@ final class DeadLetterProducers {
     properties.put(
         ProducerConfig.TRANSACTIONAL_ID_CONFIG, options.deadLetters().id() + "-" + idSuffix);
     properties.put(ProducerConfig.ACKS_CONFIG, "all");
-    properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, options.timeout().toMillis());
+    properties.put(
+        ProducerConfig.MAX_BLOCK_MS_CONFIG,
+        Math.max(MIN_BLOCK_MILLIS, options.timeout().toMillis()));
     properties.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, MAX_REQUEST_BYTES);
     properties.put(ProducerConfig.BATCH_SIZE_CONFIG, batchBytes);
     properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_REQUEST_BYTES);

@@ -47,7 +47,6 @@ public final class DeadLetterPublisher {
   private static final Duration REFRESH_INTERVAL = Duration.ofMinutes(10);
 
   private static final int MAX_FAILURE_COUNT = 3;
-  private static final int MAX_UNFLUSHED_BYTES = 2 << 20;
 
   /** The options that apply to every topic of the cluster. */
   private static final Pattern CLIENT_OPTION_PATTERN =
@@ -64,12 +63,15 @@ public final class DeadLetterPublisher {
 
   public DeadLetterPublisher(ConnectorOptions selected, Schema schema) {
     options = KafkaOptions.parse(selected);
-    ConnectorOptions clientOptions = selected;
-    for (String key : selected.getValuesByKey().keySet()) {
-      if (!CLIENT_OPTION_PATTERN.matcher(key).matches()) {
-        clientOptions = clientOptions.withOption(key);
-      }
-    }
+    ConnectorOptions clientOptions =
+        new ConnectorOptions(
+            selected.toSpec().toBuilder()
+                .clearOptions()
+                .addAllOptions(
+                    selected.toSpec().getOptionsList().stream()
+                        .filter(option -> CLIENT_OPTION_PATTERN.matcher(option.getKey()).matches())
+                        .toList())
+                .build());
     letterTopic =
         options.deadLetters().isEnabled()
             ? KafkaOptions.parse(clientOptions.withOption("topic", options.deadLetters().topic()))
@@ -297,7 +299,7 @@ public final class DeadLetterPublisher {
       // A failed send fails the commit.
       var _ = producer.send(letter);
       unflushedBytes += DeadLetterProducers.estimateBytes(letter);
-      if (unflushedBytes > MAX_UNFLUSHED_BYTES) {
+      if (unflushedBytes > DeadLetterProducers.MAX_UNFLUSHED_BYTES) {
         producer.flush();
         unflushedBytes = 0;
       }

@@ -58,7 +58,9 @@ public final class PartitionBackups {
       requestNanos = System.nanoTime();
     }
     if (!write.isDone()) {
-      boolean isLate = System.nanoTime() - requestNanos > options.timeout().toNanos();
+      boolean isLate =
+          Math.min(System.nanoTime() - requestNanos, writer.getNanosSinceAcknowledgement())
+              > options.timeout().toNanos();
       throw new DecoderUnavailableException(
           isLate ? describeFailure(new TimeoutException()) : null, write);
     }
@@ -66,7 +68,7 @@ public final class PartitionBackups {
     return write.isCompletedExceptionally() ? handleFailure(write) : null;
   }
 
-  /** One round trip then serves all rejected records of the chunk. */
+  /** One round trip then serves many rejected records of the chunk. */
   private void requestLaterBackups(RecordChunk chunk, int firstIndex) {
     try {
       for (int index = firstIndex; index < chunk.getRecordCount(); index++) {
