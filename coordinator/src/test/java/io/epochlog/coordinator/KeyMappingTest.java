@@ -20,6 +20,8 @@ class KeyMappingTest extends ExternalRunFixture {
   private static final KeyMapping UNPROVEN = KeyMapping.getDefaultInstance();
   private static final KeyMapping COMPARED =
       KeyMapping.newBuilder().setKeyGroupCount(8).setHasComparedKeys(true).build();
+  private static final KeyMapping TRUSTED =
+      KeyMapping.newBuilder().setKeyGroupCount(8).setIsTrusted(true).build();
 
   private ExternalCheckpoint last;
 
@@ -74,10 +76,8 @@ class KeyMappingTest extends ExternalRunFixture {
     last = fetchStart(SECOND_RUN);
     commitEpoch(createMapping(8, 0b110));
 
-    assertRefused(
-        () -> prepareEpoch(createMapping(8, 0b100)), "former maximum parallelism and key selector");
-    assertRefused(
-        () -> prepareEpoch(createMapping(4, 0b010)), "former maximum parallelism and key selector");
+    assertRefused(() -> prepareEpoch(createMapping(8, 0b100)), "former key selector");
+    assertRefused(() -> prepareEpoch(createMapping(4, 0b010)), "parallelism to 8");
   }
 
   @Test
@@ -101,7 +101,7 @@ class KeyMappingTest extends ExternalRunFixture {
 
     assertRefused(() -> prepareEpoch(COMPARED), "withUncheckedKeySelector");
 
-    commitEpoch(KeyMapping.newBuilder().setKeyGroupCount(8).setIsTrusted(true).build());
+    commitEpoch(TRUSTED);
     commitEpoch(COMPARED);
     assertRows(4, 0);
   }
@@ -146,6 +146,90 @@ class KeyMappingTest extends ExternalRunFixture {
     checkShardedSink(SinkStart.START_AT_LATEST);
   }
 
+  @Test
+  void trustedSelectorCannotChangeTheKeyGroupCountUnderShards() {
+    submitJob(2);
+    commitEpoch(TRUSTED);
+    last = fetchStart(SECOND_RUN);
+
+    assertRefused(
+        () -> prepareEpoch(TRUSTED.toBuilder().setKeyGroupCount(4).build()), "parallelism to 8");
+    assertRefused(() -> prepareEpoch(createMapping(4, 0b1)), "parallelism to 8");
+    assertRefused(() -> prepareEpoch(HASHED), "new job with new tables");
+
+    commitEpoch(TRUSTED);
+    assertRows(2, 0);
+  }
+
+  @Test
+  void logOfAnEarlierClientKeepsTheFlinkMappingThatItHasRecorded() {
+    submitJob(2);
+    last = prepareAndClose(FIRST_RUN, last, 1);
+    commitCheckpoint(last);
+    commitEpoch(createMapping(8, 0b01));
+    last = fetchStart(SECOND_RUN);
+
+    assertRefused(() -> prepareEpoch(createMapping(4, 0b01)), "parallelism to 8");
+    assertRefused(() -> prepareEpoch(createMapping(8, 0b10)), "former key selector");
+
+    commitEpoch(createMapping(8, 0b01));
+    assertRows(3, 0);
+  }
+
+  @Test
+  void comparedKeysOfANewRunAreRefusedBeforeItsFirstCommit() {
+    submitJob(2);
+    KeyMapping withFunction = createMapping(8, 0b1).toBuilder().setHasComparedKeys(true).build();
+    commitEpoch(withFunction);
+    last = fetchStart(SECOND_RUN);
+    last = prepareEpoch(withFunction);
+
+    assertRefused(() -> prepareEpoch(COMPARED), "key selector");
+  }
+
+  @Test
+  void comparedKeysContinueFromASavepointThatEmptyEpochsFollow() {
+    submitJob(2);
+    commitEpoch(COMPARED);
+    commitEmptyEpoch(COMPARED);
+    last = fetchStart(SECOND_RUN).toBuilder().setChainId(FIRST_RUN).build();
+
+    commitEpoch(COMPARED);
+
+    assertRows(2, 0);
+  }
+
+  @Test
+  void emptyEpochRestrictsNoLaterMapping() {
+    submitJob(2);
+    commitEmptyEpoch(createMapping(4, 0b11));
+
+    commitEpoch(COMPARED);
+
+    assertRows(1, 0);
+  }
+
+  @Test
+  void emptyEpochProvesNoMapping() {
+    submitJob(1);
+    commitEpoch(UNPROVEN);
+
+    commitEmptyEpoch(HASHED);
+
+    assertRefused(() -> checkShardedSink(SinkStart.START_AT_LATEST), "do not prove");
+  }
+
+  @Test
+  void emptyEpochRecordsThatTheSelectorIsTrusted() {
+    submitJob(1);
+    commitEpoch(KeyMapping.newBuilder().setKeyGroupCount(8).build());
+    assertRefused(() -> checkShardedSink(SinkStart.START_AT_LATEST), "do not prove");
+
+    commitEmptyEpoch(TRUSTED);
+
+    checkShardedSink(SinkStart.START_AT_LATEST);
+  }
+
   private void submitJob(int shardCount) {
     coordinator =
         new ScriptedCoordinator(
@@ -160,6 +244,11 @@ class KeyMappingTest extends ExternalRunFixture {
 
   private void commitEpoch(KeyMapping mapping) {
     last = prepareEpoch(mapping);
+    commitCheckpoint(last);
+  }
+
+  private void commitEmptyEpoch(KeyMapping mapping) {
+    last = prepareAndClose(last.getRunId(), last.toBuilder().setKeyMapping(mapping).build(), 0);
     commitCheckpoint(last);
   }
 

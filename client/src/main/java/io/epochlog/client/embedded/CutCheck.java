@@ -34,9 +34,13 @@ final class CutCheck {
     this.vnodes = vnodes;
     this.requirements = requirements;
     this.allVnodes = allVnodes;
-
+    // The hash within all vnodes is that of VnodeMapper, which the log compares with its record.
+    boolean isCheckedByLog = vnodes.equals(allVnodes) && requirements.isKeyMappingKnown();
     refusesNewRange =
-        hasNewRange && requirements.requiresKeyOrder() && !requirements.canSinksCheckKeyOrder();
+        hasNewRange
+            && !isCheckedByLog
+            && requirements.requiresKeyOrder()
+            && !requirements.canSinksCheckKeyOrder();
   }
 
   /** Precedes a row whose vnode is its key's hash within the writer's range. */

@@ -262,8 +262,9 @@ public final class LogClient implements AutoCloseable {
             cuts,
             hasHashedVnodes ? HASHED_VNODES : KeyMapping.getDefaultInstance(),
             /* endsRun= */ false);
-    if (!hasHashedVnodes && !next.listWriterRanges().equals(previous.listWriterRanges())) {
-      // A key that is hashed within its writer's range has another vnode now.
+    if (!next.listWriterRanges().equals(previous.listWriterRanges())) {
+      // A key that is hashed within its writer's range has another vnode now, also if its first
+      // row comes in a later checkpoint.
       next = new Checkpoint(next.toMessage().toBuilder().setMayMoveKeys(true).build());
     }
     CheckpointLocation location =

@@ -37,6 +37,11 @@ public final class SinkRequirements {
     return recordsKeyMappings() && !log.getRequiresFixedVnodes();
   }
 
+  /** Returns whether the log knows the key mapping of all its rows, and so can refuse another. */
+  boolean isKeyMappingKnown() {
+    return recordsKeyMappings() && !log.getHasUnrecordedKeyMapping();
+  }
+
   boolean recordsKeyMappings() {
     return FeatureLevel.fromNumber(log.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4);
   }

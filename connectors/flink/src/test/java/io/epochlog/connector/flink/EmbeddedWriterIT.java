@@ -248,6 +248,59 @@ class EmbeddedWriterIT extends ChangelogFixture {
     assertThat(hasUnprovenKeyMapping()).isFalse();
   }
 
+  @Test
+  void singleWriterContinuesTheVnodesOfTheLibraryUnderShards() throws Exception {
+    submitShardedJob();
+
+    try (LogClient log = connectClient()) {
+      try (LogWriter first = log.openWriter(log.getVnodes().getPart(0, 2));
+          LogWriter second = log.openWriter(log.getVnodes().getPart(1, 2))) {
+        routeRow(
+            log.createVnodeMapper(),
+            List.of(first, second),
+            Operation.INSERT,
+            row -> row.setLong(0, 1));
+        storedCheckpoint =
+            log.createCheckpoint(log.getInitialCheckpoint(), stageCuts(List.of(first, second)));
+      }
+      log.restoreCheckpoint(storedCheckpoint);
+      try (LogWriter writer = log.openWriter()) {
+        writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1));
+        commitCuts(log, storedCheckpoint, writer);
+      }
+    }
+
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(2);
+  }
+
+  @Test
+  void keysMayMoveAtAChangeOfTheRangesWhoseFirstCheckpointIsEmpty() throws Exception {
+    submitJob(
+        0,
+        List.of(
+            new Change(Operation.INSERT, 1, 0L, 5L, null),
+            new Change(Operation.INSERT, 1, 1L, 6L, null)),
+        Mode.UPSERT);
+
+    try (LogClient log = connectClient()) {
+      storedCheckpoint = log.getInitialCheckpoint();
+      for (int index = 0; index < changes.size(); index++) {
+        List<LogWriter> writers = new ArrayList<>();
+        while (writers.size() < index + 3) {
+          writers.add(log.openWriter(log.getVnodes().getPart(writers.size(), index + 3)));
+        }
+        Checkpoint empty = log.createCheckpoint(storedCheckpoint, stageCuts(writers));
+        log.commitCheckpoint(empty);
+        writeChanges(writers.get(2 * index), index);
+        storedCheckpoint = log.createCheckpoint(empty, stageCuts(writers));
+        log.commitCheckpoint(storedCheckpoint);
+        writers.forEach(LogWriter::close);
+      }
+    }
+
+    assertTablesMatchModel();
+  }
+
   private void assertSinksStop() {
     JobStatus stopped =
         fixture.waitForJob(

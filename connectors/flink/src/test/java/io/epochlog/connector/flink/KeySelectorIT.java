@@ -97,10 +97,10 @@ class KeySelectorIT extends ChangelogFixture {
     writeSequence(100, createStatelessSink(id -> id));
 
     assertThatThrownBy(() -> writeSequence(100, createStatelessSink(id -> id.toString())))
-        .hasStackTraceContaining("keep the former maximum parallelism and key selector");
+        .hasStackTraceContaining("keep the former key selector");
     configuration.setString("execution.checkpointing.interval", "100ms");
     assertThatThrownBy(() -> writeSequence(100, createStatelessSink(id -> id.toString())))
-        .hasStackTraceContaining("keep the former maximum parallelism and key selector");
+        .hasStackTraceContaining("keep the former key selector");
 
     writeSequence(100, createStatelessSink(id -> id));
     assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(200);

@@ -87,6 +87,7 @@ public final class ExternalLog {
         .setHead(getHead())
         .setRequiresKeyOrder(!listSinksWithKeyOrder().isEmpty())
         .setRequiresFixedVnodes(findSinkWithFixedVnodes().isPresent())
+        .setHasUnrecordedKeyMapping(chains.getKeyMappings().hasUnrecordedMapping())
         .addAllPendingLocations(chains.listPendingLocations(runId))
         .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
         .setRunEnded(chains.getRun(runId).getEnded())
@@ -256,10 +257,15 @@ public final class ExternalLog {
       checkKeyMapping(checkpoint);
     }
 
-    boolean changesKeyMapping = recordsEvidence && commitKeyMapping(checkpoint);
-    if (changesKeyMapping
-        || (checkpoint.getMayMoveKeys()
-            && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0))) {
+    boolean mayMoveKeys =
+        checkpoint.getMayMoveKeys()
+            && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0);
+    List<SegmentReport> segments = new ArrayList<>();
+    for (int i = 0; i < committing.size(); i++) {
+      segments.addAll(committing.get(i).takeSegments(checkpoint.getSegments(i).getSegmentNumber()));
+    }
+    boolean changesKeyMapping = recordsEvidence && commitKeyMapping(checkpoint, segments);
+    if (changesKeyMapping || mayMoveKeys) {
       OrderBarriers.addExternalBarrier(log);
     }
     CheckpointRecord.Builder header =
@@ -269,10 +275,6 @@ public final class ExternalLog {
             .setGeneration(committing.stream().mapToLong(Attempt::getNumber).max().orElseThrow())
             .setDueAtMs(command.getReceivedAtMs())
             .setCompletedAtMs(command.getReceivedAtMs());
-    List<SegmentReport> segments = new ArrayList<>();
-    for (int i = 0; i < committing.size(); i++) {
-      segments.addAll(committing.get(i).takeSegments(checkpoint.getSegments(i).getSegmentNumber()));
-    }
     new PendingEpoch(log, blobs, header, segments).commitEpoch(0, false);
     segments.forEach(segment -> segment.getExtentsList().forEach(blobs::releaseExtent));
     chains.recordCommit(checkpoint, countWrittenRows(committing));
@@ -304,9 +306,7 @@ public final class ExternalLog {
           sink.orElseThrow().getName(),
           log.getSpec().getName(),
           checkpoint.getId().getEpoch(),
-          checkpoint.getKeyMapping().getKeyGroupCount() == 0
-              ? "restore the last checkpoint and write each row to the vnode that LogClient.createVnodeMapper() gives its key. A log that Flink has written needs a new job with new tables"
-              : "keep the former maximum parallelism and key selector, or submit a new job with new tables. If both are unchanged, use withUncheckedKeySelector()");
+          chains.getKeyMappings().describeRemedy(checkpoint));
     }
   }
 
@@ -314,10 +314,14 @@ public final class ExternalLog {
    * Makes the sinks check the key order while they may read an unproven epoch. Returns whether the
    * mapping changes.
    */
-  private boolean commitKeyMapping(ExternalCheckpoint checkpoint) {
+  private boolean commitKeyMapping(ExternalCheckpoint checkpoint, List<SegmentReport> segments) {
     List<SinkState> sinks = listSinksWithKeyOrder();
     KeyMappings mappings = chains.getKeyMappings();
-    boolean changesMapping = mappings.recordCommit(checkpoint, !sinks.isEmpty());
+    boolean hasRows =
+        segments.stream()
+            .flatMap(segment -> segment.getCounts().getRowCountsList().stream())
+            .anyMatch(rowCount -> rowCount > 0);
+    boolean changesMapping = mappings.recordCommit(checkpoint, hasRows, !sinks.isEmpty());
     boolean wasUnproven = log.getSpec().getHasUnprovenKeyMapping();
     boolean isUnproven =
         mappings.getLastUnprovenEpoch() == checkpoint.getId().getEpoch()

@@ -39,9 +39,9 @@ public final class KeyMappings {
   public void checkFixedVnodes(LogState log, TruncationPoints start, SinkSpec sink) {
     require(
         record.getLastMovingEpoch() <= log.getCommittedEpoch().value()
-            && (!record.hasMapping() || isFixed(record.getMapping())),
+            && (record.getIsExempt() || !record.hasMapping() || isFixed(record.getMapping())),
         ErrorCode.FAILED_PRECONDITION,
-        "sink %s is sharded or coordinated and needs each key in one vnode, which the writers of job %s do not prove; use a sink with one shard, or first let an embedded application take its vnodes from LogClient.createVnodeMapper(), or a Flink job select exactly the key columns or use withUncheckedKeySelector()",
+        "sink %s is sharded or coordinated and needs each key in one vnode, which the writers of job %s do not prove; use a sink with one shard, or first commit rows from an embedded application that takes its vnodes from LogClient.createVnodeMapper(), or from a Flink job that selects exactly the key columns or uses withUncheckedKeySelector()",
         sink.getName(),
         log.getSpec().getName());
     require(
@@ -54,14 +54,31 @@ public final class KeyMappings {
 
   /** Returns whether a sharded or coordinated sink could not follow {@code checkpoint}. */
   boolean mayMoveKeys(ExternalCheckpoint checkpoint) {
-    if (isExempt(checkpoint) || checkpoint.getKeyMapping().getIsTrusted()) {
-      return false;
+    if (changesKeyGroupCount(checkpoint)) {
+      return true;
     }
     KeyMapping current = record.getMapping();
+    boolean hasFlinkFormula = areBothFromFlink(checkpoint) && !current.getFunctions().isEmpty();
+    if (checkpoint.getKeyMapping().getIsTrusted() || (isExempt(checkpoint) && !hasFlinkFormula)) {
+      return false;
+    }
     return !isProven(
         isProven(current) && !current.getIsTrusted()
-            ? intersectMappings(current, checkpoint.getKeyMapping(), checkpoint.getMayMoveKeys())
+            ? intersectMappings(checkpoint)
             : checkpoint.getKeyMapping());
+  }
+
+  /** Returns the advice for a {@code checkpoint} that {@link #mayMoveKeys}. */
+  String describeRemedy(ExternalCheckpoint checkpoint) {
+    if (changesKeyGroupCount(checkpoint)) {
+      return areBothFromFlink(checkpoint)
+          ? "set the sink's maximum parallelism to %d, or submit a new job with new tables"
+              .formatted(record.getMapping().getKeyGroupCount())
+          : "a change between Flink and embedded writers needs a new job with new tables";
+    }
+    return checkpoint.getKeyMapping().getKeyGroupCount() == 0
+        ? "restore the last checkpoint and write each row to the vnode that LogClient.createVnodeMapper() gives its key"
+        : "keep the former key selector, or submit a new job with new tables. If it is unchanged, use withUncheckedKeySelector()";
   }
 
   void recordPrepared(ExternalCheckpoint checkpoint) {
@@ -69,6 +86,10 @@ public final class KeyMappings {
       record.setLastMovingEpoch(
           Math.max(record.getLastMovingEpoch(), checkpoint.getId().getEpoch()));
     }
+  }
+
+  boolean hasUnrecordedMapping() {
+    return record.getIsExempt();
   }
 
   /** Exempts a log that has epochs from before its mappings were recorded. */
@@ -82,7 +103,11 @@ public final class KeyMappings {
    * @param requiresKeyOrder whether any sink does. The Flink sink of release 0.3.0 sends no
    *     mapping, and then checks its key selector.
    */
-  boolean recordCommit(ExternalCheckpoint checkpoint, boolean requiresKeyOrder) {
+  boolean recordCommit(ExternalCheckpoint checkpoint, boolean hasRows, boolean requiresKeyOrder) {
+    if (!hasRows && isProven(checkpoint.getKeyMapping())) {
+      // Every function matches an epoch without rows, so its proof is no evidence.
+      return false;
+    }
     long epoch = checkpoint.getId().getEpoch();
     KeyMapping next =
         checkpoint.hasKeyMapping()
@@ -97,12 +122,10 @@ public final class KeyMappings {
       record.setLastUnprovenEpoch(epoch);
     }
     KeyMapping current = record.getMapping();
-    KeyMapping common = intersectMappings(current, next, checkpoint.getMayMoveKeys());
+    KeyMapping common = intersectMappings(checkpoint);
     boolean staysUnproven = record.hasMapping() && !isProven(current) && !isProven(next);
     record.setIsExempt(isExempt(checkpoint));
-    record.setMapping(
-        (isProven(common) ? common : next)
-            .toBuilder().setIsTrusted(next.getIsTrusted() || record.getIsExempt()));
+    record.setMapping(isProven(common) ? common : next).setChainId(checkpoint.getChainId());
     return !isProven(common) && !staysUnproven;
   }
 
@@ -111,11 +134,26 @@ public final class KeyMappings {
     return record.getIsExempt() || !checkpoint.hasKeyMapping();
   }
 
+  /** Another count moves keys whatever the selector. In an exempt log, 0 may mean unknown. */
+  private boolean changesKeyGroupCount(ExternalCheckpoint checkpoint) {
+    return record.hasMapping()
+        && record.getMapping().getKeyGroupCount() != checkpoint.getKeyMapping().getKeyGroupCount()
+        && (!isExempt(checkpoint) || areBothFromFlink(checkpoint));
+  }
+
+  /** Returns whether the recorded mapping and that of {@code checkpoint} have key groups. */
+  private boolean areBothFromFlink(ExternalCheckpoint checkpoint) {
+    return record.getMapping().getKeyGroupCount() > 0
+        && checkpoint.getKeyMapping().getKeyGroupCount() > 0;
+  }
+
   /**
-   * Returns the proofs that cover the rows of both. A run that may move keys has no earlier key.
+   * Returns the proofs that cover the recorded rows and those of {@code checkpoint}. Only the state
+   * of the same chain has the earlier keys to compare with.
    */
-  private static KeyMapping intersectMappings(
-      KeyMapping earlier, KeyMapping later, boolean mayMoveKeys) {
+  private KeyMapping intersectMappings(ExternalCheckpoint checkpoint) {
+    KeyMapping earlier = record.getMapping();
+    KeyMapping later = checkpoint.getKeyMapping();
     if (earlier.getKeyGroupCount() != later.getKeyGroupCount()) {
       return KeyMapping.getDefaultInstance();
     }
@@ -124,7 +162,9 @@ public final class KeyMappings {
     return later.toBuilder()
         .setFunctions(ByteString.copyFrom(functions.toByteArray()))
         .setHasComparedKeys(
-            earlier.getHasComparedKeys() && later.getHasComparedKeys() && !mayMoveKeys)
+            earlier.getHasComparedKeys()
+                && later.getHasComparedKeys()
+                && record.getChainId() == checkpoint.getChainId())
         .build();
   }
 
