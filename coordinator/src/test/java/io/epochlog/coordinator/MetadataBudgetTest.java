@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class MetadataBudgetTest {
   private static final long SMALL_LIMIT_BYTES = 2 << 20;
 

@@ -12,11 +12,13 @@ import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which retained rows a shortage of space releases. */
+@Tag("slow")
 class ShortDisksTest {
   private static final int BLOB_BYTES = 1 << 20;
   private static final int BLOB_COUNT = 100;

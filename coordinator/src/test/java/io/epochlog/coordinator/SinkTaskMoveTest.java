@@ -35,7 +35,11 @@ class SinkTaskMoveTest {
     coordinator.restartFromSnapshot();
     coordinator.runFor(Duration.ofSeconds(5));
 
-    assertThat(listSinkTasks("worker-0")).hasSize(4).containsAll(kept);
+    // An assignment's id differs in each term of leadership.
+    assertThat(listSinkTasks("worker-0"))
+        .hasSize(4)
+        .map(SinkTaskMoveTest::clearAssignmentId)
+        .containsAll(kept.stream().map(SinkTaskMoveTest::clearAssignmentId).toList());
     assertThat(reportFirstEpoch("worker-1", moved).getFenced()).isTrue();
     reportFirstEpoch("worker-0", kept.getFirst());
     coordinator.runFor(Duration.ofSeconds(1));
@@ -113,6 +117,10 @@ class SinkTaskMoveTest {
   private void failSecondWorker() {
     coordinator.stopNode("worker-1");
     coordinator.runFor(Duration.ofSeconds(2));
+  }
+
+  private static ReaderAssignment clearAssignmentId(ReaderAssignment assignment) {
+    return assignment.toBuilder().clearAssignmentId().build();
   }
 
   private List<ReaderAssignment> listSinkTasks(String nodeId) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.simulation.raft.RaftSimulation;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs more seeds of the faults that few checkpoints or reports show. */
+@Tag("slow")
 class DegradationDeadlineTest {
   @Test
   void excludesAWorkerWithASlowProcessorWithinTenSeconds() {

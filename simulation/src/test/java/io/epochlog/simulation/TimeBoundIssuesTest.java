@@ -13,11 +13,13 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Scripted faults against the bounds of docs/guarantees.md, some as expected failures. */
+@Tag("slow")
 class TimeBoundIssuesTest {
   private static final long MAX_CHECKPOINT_MILLIS = 3000;
   private static final Duration ROLLBACK_WINDOW = Duration.ofMinutes(10);

@@ -53,10 +53,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A scripted worker sends a real coordinator the wrong 400 reports, for each kind of phase. */
+@Tag("wall-clock")
 class StaleReportsIT {
   private static final int ACTOR_COUNT = 400;
   private static final int WRONG_REPORT_COUNT = 4;

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -34,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Passes faulty deliveries through real sinks, and expects the checkers to notice. */
 @ParameterizedClass
 @ValueSource(strings = {"digest", "sqlite", "postgres"})
+@Tag("server")
 class CheckerTest {
   private static final int ROW_COUNT = 6;
   private static PostgresServer postgres;

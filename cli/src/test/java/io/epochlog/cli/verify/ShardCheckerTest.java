@@ -28,11 +28,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damages the output of a real sink, and expects the shard checker to notice. */
+@Tag("server")
 class ShardCheckerTest {
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
   private static final RowGenerator GENERATOR =

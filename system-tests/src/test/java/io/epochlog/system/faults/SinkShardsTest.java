@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.testing.PostgresServer;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("server")
 class SinkShardsTest {
   /** The host 127.1 reaches the test's server, and is not spelled like a loopback address. */
   @Test

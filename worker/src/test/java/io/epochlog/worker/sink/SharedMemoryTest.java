@@ -8,9 +8,11 @@ import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** 400 sink tasks whose every row exceeds a sink task's share of the memory. */
+@Tag("slow")
 class SharedMemoryTest extends SinkTaskFixture {
   private static final int SINK_TASK_COUNT = 400;
   private static final long MEMORY_BYTES = 400_000;

@@ -28,9 +28,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("server")
 class DigestSinkTest {
   private static final int VNODE = 5;
   private static final VnodeRange VNODES = new VnodeRange(VNODE, VNODE + 1);

@@ -28,12 +28,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Everything that a commit depends on is on disk when the commit returns. */
+@Tag("server")
 class DurabilityTest {
   @TempDir Path directory;
   @AutoClose private TableFixture fixture;

@@ -8,10 +8,12 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.testing.PostgresServer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares the result of a dry run with that of the sink's first write. */
+@Tag("server")
 final class FirstWriteCheckTest extends PostgresFixture {
   private PostgresServer server;
   private ConnectorOptions loaderOptions;

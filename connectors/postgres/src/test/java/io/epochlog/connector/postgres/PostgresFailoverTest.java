@@ -18,9 +18,11 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Tests which server of a URL with several hosts gets the rows. */
+@Tag("server")
 final class PostgresFailoverTest extends PostgresFixture {
   private static final String HIDE_TIMELINE_SQL =
       "REVOKE EXECUTE ON FUNCTION pg_control_system() FROM PUBLIC";

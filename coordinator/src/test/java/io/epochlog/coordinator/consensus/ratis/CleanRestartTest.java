@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members that stop cleanly while so many others are down that a crashed one would wait. */
+@Tag("slow")
 class CleanRestartTest extends RaftClusterTestBase {
   @ParameterizedTest
   @ValueSource(ints = {3, 5})

@@ -18,12 +18,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose files are corrupt, torn or unwritable. */
+@Tag("slow")
 class DiskDamageTest extends RaftClusterTestBase {
   @ParameterizedTest
   @CsvSource({"log_, value-24", "snapshot., value-1", "raft-meta, term=", "log_, RaftLog1"})

@@ -26,10 +26,12 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.AutoCloseableLock;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class RatisLogTest extends RaftClusterTestBase {
   /** For tests that an election would fail: a busy machine stalls for less than this timeout. */
   private static final RaftOptions STABLE_LEADER_OPTIONS =

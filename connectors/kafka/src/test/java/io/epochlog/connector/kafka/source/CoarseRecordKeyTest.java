@@ -11,9 +11,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** One worker passes a compacted gap, and another sees a record key with two schema keys. */
+@Tag("server")
 class CoarseRecordKeyTest {
   @Test
   void gapStopsUpsertIfOnlyAnotherWorkerHasSeenACoarseRecordKey() throws Exception {

@@ -32,10 +32,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Records that a job must not pass or delay without an error, with a real broker and cleaner. */
+@Tag("server")
 class MissingRecordsTest {
   private static final Duration LONG_RETENTION = Duration.ofDays(1);
 

@@ -31,11 +31,13 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.slf4j.LoggerFactory;
 
 /** A broker with TLS and SASL. The build sets the variable {@code KAFKA_TEST_JAAS}. */
+@Tag("server")
 class SecureConnectionTest {
   private static final String SECRET = "hunter2secret";
   private static final String MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule";

@@ -29,9 +29,11 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Several topics, skipped records, dead letters and lag, with a real broker. */
+@Tag("server")
 class SourceOperationsTest {
   @AutoClose private static KafkaCluster cluster;
 

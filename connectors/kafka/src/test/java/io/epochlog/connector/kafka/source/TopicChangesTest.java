@@ -28,10 +28,12 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Compaction, retention, added partitions and job updates, with a real broker and its cleaner. */
+@Tag("server")
 class TopicChangesTest {
   private static final Duration LONG_RETENTION = Duration.ofDays(1);
   private static final Duration SHORT_RETENTION = Duration.ofMillis(1);
