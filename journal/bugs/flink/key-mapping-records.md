@@ -15,3 +15,7 @@ Scenarios on a Flink cluster, with embedded applications and two PostgreSQL shar
 The log now ignores the proofs of empty epochs, and compares key group counts whenever both are known. Compared keys continue within one checkpoint chain, because the chain's Flink state holds them.
 
 Ignoring empty epochs alone would have removed an order barrier. An embedded application that changed its ranges and began with an empty checkpoint got its barrier only from the apparent change of the mapping. So every change of the ranges now adds one.
+
+## A refusal that stays
+
+A fault load cancelled a Flink job that had begun checkpoints and completed none. The next submission had no state, and was refused until it used `withDiscardPendingCheckpoint()`. The sink could accept it when all recorded `_metadata` files are absent. That was not built, because a checkpoint directory that only the job manager sees would then turn a safe refusal into a loss.

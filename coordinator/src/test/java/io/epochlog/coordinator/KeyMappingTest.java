@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.KeyMapping;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -228,6 +229,17 @@ class KeyMappingTest extends ExternalRunFixture {
     commitEmptyEpoch(TRUSTED);
 
     checkShardedSink(SinkStart.START_AT_LATEST);
+  }
+
+  @Test
+  void shardedSinkRefusesANewRunThatCannotBeComparedWithAnEarlierClient() {
+    submitJob(2);
+    commitCheckpoint(prepareAndClose(FIRST_RUN, last, 1));
+    last = fetchStart(SECOND_RUN);
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertRefused(() -> prepareEpoch(COMPARED), "key selector"));
   }
 
   private void submitJob(int shardCount) {
