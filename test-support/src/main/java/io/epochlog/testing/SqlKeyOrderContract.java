@@ -279,6 +279,23 @@ public abstract class SqlKeyOrderContract {
   }
 
   @Test
+  void passesTheRowsOfALaterJobThatDoesNotCheck() throws Exception {
+    Job first = createJob(TableKind.CREATED_BY_SINK);
+    first.commitRow(INSERT, "own", 0, 1);
+    first.commitRow(INSERT, "shared", 0, 2);
+    try (SinkDriver unchecked = new Job(getConnectionOptions()).record.createDriver(0)) {
+      unchecked.claimVnodes();
+      unchecked.addRow(2, "shared", 1).commitRows();
+    }
+
+    first.commitRow(INSERT, "shared", 0, 3);
+
+    assertThat(readRows()).containsExactly("own=1", "shared=3");
+    assertStops(() -> first.commitRow(INSERT, "own", 1, 4));
+    assertStops(() -> first.commitRow(INSERT, "shared", 2, 4));
+  }
+
+  @Test
   void comparesKeysAsTheLogDoes() throws Exception {
     executeSql(
         "CREATE TABLE events (id %s PRIMARY KEY, version bigint, _vnode integer, _epoch bigint)"

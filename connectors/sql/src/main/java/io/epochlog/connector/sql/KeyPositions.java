@@ -21,6 +21,8 @@ import java.util.UUID;
  * Where that is not exact, all connections switch to recording every key in the latter.
  */
 final class KeyPositions {
+  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+
   private final SqlSession session;
   private final Connection connection;
   private final SinkTables tables;
@@ -60,6 +62,36 @@ final class KeyPositions {
     header = readHeader(table, name);
     if (columns.isEmpty() || header.lastForeignEpoch() == Long.MAX_VALUE) {
       startRecordingAllKeys();
+    }
+  }
+
+  /**
+   * Returns whether another running log may compare its rows with the target's position columns. A
+   * log that creates its position table after this call sees the caller's record, and never does.
+   * Runs in auto-commit mode.
+   */
+  static boolean areColumnsUsedByOtherLog(
+      SqlSession session, SinkTables tables, TableOwnership ownership)
+      throws SQLException, SinkException {
+    for (OtherLog log : ownership.listOtherLogs()) {
+      TableName other = PositionTable.createName(log.logId(), tables.target(), tables.progress());
+      if (!log.hasEnded()
+          && !session.describeTable(other).isEmpty()
+          && mayUseColumns(session.createPositionTable(other))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayUseColumns(PositionTable other) throws SQLException {
+    try {
+      return other.lockHeader().map(Header::lastForeignEpoch).orElse(0L) < Long.MAX_VALUE;
+    } catch (SQLException e) {
+      if (!INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState())) {
+        throw e;
+      }
+      return true;
     }
   }
 
@@ -150,7 +182,7 @@ final class KeyPositions {
     try {
       catalog.createTableIfMissing(name, table.getCreateTableSql());
     } catch (SQLException e) {
-      if (!"42501".equals(e.getSQLState())) {
+      if (!INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState())) {
         throw e;
       }
       throw new SinkFailure(

@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql;
 
-import com.google.common.collect.Collections2;
+import static io.epochlog.connector.sql.PositionTable.NO_POSITION;
+
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.KeyOrderRule.Decision;
 import io.epochlog.client.connector.KeyPosition;
@@ -14,14 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 
 /** Applies a {@link KeyOrderRule} row by row, and records the moved keys. */
 record MovedKeyFilter(KeyPositions positions, KeyDigests digests, KeyOrderRule rule) {
-  /** Locks a key without an entry. It is ordered before every row. */
-  private static final KeyPosition NO_POSITION = new KeyPosition(-1, -1);
-
   /** Returns the rows to apply, and records their positions. Throws if the sink must stop. */
   int[] selectRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     boolean recordsAllKeys = positions.lockHeader().recordsAllKeys();
@@ -67,11 +64,8 @@ record MovedKeyFilter(KeyPositions positions, KeyDigests digests, KeyOrderRule r
   /** Locks the keys, and returns the position of each one's last applied row. */
   private Map<UUID, KeyPosition> lockPositions(
       RowBuffer rows, int[] rowIndexes, List<UUID> keyDigests) throws SQLException {
-    Set<UUID> distinctDigests = new TreeSet<>(keyDigests);
     PositionTable table = positions.getTable();
-    table.writeEntries(
-        Collections2.transform(distinctDigests, digest -> new Entry(digest, NO_POSITION, null)),
-        "false");
+    table.lockEntries(keyDigests);
     long[] highHalves = digests.listHighHalves(rows.getRows(), rowIndexes);
     Map<UUID, KeyPosition> stored = new HashMap<>(table.readPositions(highHalves));
     Optional<PositionColumns> columns = positions.findColumns();

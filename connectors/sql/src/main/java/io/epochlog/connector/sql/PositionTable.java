@@ -29,6 +29,9 @@ public interface PositionTable {
   /** The {@code vnode} of that row once {@link Header#recordsAllKeys} is true. */
   int RECORDS_ALL_KEYS = 1;
 
+  /** The position of an entry that {@link #lockEntries} has added. It precedes every row. */
+  KeyPosition NO_POSITION = new KeyPosition(-1, -1);
+
   /**
    * The state that all connections share.
    *
@@ -109,4 +112,11 @@ public interface PositionTable {
    * @param condition SQL over {@code stored} and {@code excluded}, under which an entry is replaced
    */
   long writeEntries(Collection<Entry> entries, String condition) throws SQLException;
+
+  /** Locks the entries of {@code keyDigests}, and adds the missing ones without a position. */
+  default void lockEntries(Collection<UUID> keyDigests) throws SQLException {
+    writeEntries(
+        keyDigests.stream().distinct().map(digest -> new Entry(digest, NO_POSITION, null)).toList(),
+        "false");
+  }
 }

@@ -326,7 +326,8 @@ public final class SqlSinkConnection implements SinkConnection {
   private RowWriter createWriter(Connection opened, SinkTables tables, List<ColumnMapping> columns)
       throws SQLException, SinkException {
     RowWriter writer = session.createRowWriter(tables, columns, keyOrderRules);
-    if (keyOrderRules == null || options.keyOrder().hasVersion()) {
+    Supplier<KeyOrderRule> rules = options.keyOrder().hasVersion() ? null : keyOrderRules;
+    if (rules == null && !isSharedWithCheckingSink(tables)) {
       return writer;
     }
     KeyPositions positions =
@@ -337,11 +338,20 @@ public final class SqlSinkConnection implements SinkConnection {
             tables,
             claim.logId(),
             requireNonNull(ownership));
-    if (keyOrderRules.get().acceptedEpoch() > 0) {
+    KeyDigests digests = new KeyDigests(options.schema());
+    if (rules == null) {
+      return new SharedKeyWriter(writer, positions.getTable(), digests);
+    }
+    if (rules.get().acceptedEpoch() > 0) {
       positions.startRecordingAllKeys();
     }
-    return new KeyOrderWriter(
-        writer, opened, positions, new KeyDigests(options.schema()), keyOrderRules);
+    return new KeyOrderWriter(writer, opened, positions, digests, rules);
+  }
+
+  private boolean isSharedWithCheckingSink(SinkTables tables) throws SQLException, SinkException {
+    return options.mode() == WriteMode.UPSERT
+        && !claim.ownershipContext().isEmpty()
+        && KeyPositions.areColumnsUsedByOtherLog(session, tables, requireNonNull(ownership));
   }
 
   private int getSubmittedColumnCount() {

@@ -1,0 +1,29 @@
+package io.epochlog.connector.sql;
+
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * Records the keys of a sink that does not check key order, for another log's sink that does. That
+ * sink would otherwise take the {@code _vnode} and {@code _epoch} of these rows for its own.
+ */
+record SharedKeyWriter(RowWriter upserts, PositionTable table, KeyDigests digests)
+    implements RowWriter {
+  @Override
+  public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    // The upserts come first, because they may roll back to the caller's savepoint.
+    upserts.writeRows(rows, rowIndexes);
+    for (int[] part : KeyTable.splitRows(rowIndexes)) {
+      table.lockEntries(
+          Arrays.stream(part).mapToObj(row -> digests.computeDigest(rows.getRows(), row)).toList());
+    }
+  }
+
+  @Override
+  public Optional<RowWriter> findFallback(SQLException error) {
+    return upserts
+        .findFallback(error)
+        .map(fallback -> new SharedKeyWriter(fallback, table, digests));
+  }
+}
