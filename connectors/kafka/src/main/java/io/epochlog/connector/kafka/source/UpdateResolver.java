@@ -9,13 +9,18 @@ import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.gap.GapRangeSplitter;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Resolves one {@code job update} for one topic. It asks the brokers only if it must. */
 final class UpdateResolver {
+  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
+
   private final SourceState current;
   private final KafkaOptions stored;
   private final ConnectorOptions requested;
@@ -58,6 +63,15 @@ final class UpdateResolver {
         && options.declaredPartitionCount() != stored.declaredPartitionCount()) {
       KafkaSourceFactory.checkDeclaredPartitions(options, fetchPartitionCount());
     }
+    boolean endsSourceCheck =
+        stored.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE
+            && parsed.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SINK;
+    if (endsSourceCheck) {
+      MisplacedKeys.scanKeys(
+          current,
+          options,
+          key -> NOTICES.info("Send the current state of this moved key again: {}", key));
+    }
     if (options.getPartitionCount() > stored.getPartitionCount()) {
       return new PartitionIncrease(current, updated, parsed.keyOrderCheck()).resolveUpdate();
     }
@@ -68,7 +82,9 @@ final class UpdateResolver {
         updated,
         TopicSource.listSplitIds(state.endOffsets().size()),
         /* orderBarrier= */ false,
-        /* dependsOnOffsets= */ lowersEnd || (raisesEnd && !state.barrierOffsets().isEmpty()));
+        /* dependsOnOffsets= */ endsSourceCheck
+            || lowersEnd
+            || (raisesEnd && !state.barrierOffsets().isEmpty()));
   }
 
   /** The sinks' check can replace the source's, but saved rows keep it from going back. */

@@ -14,6 +14,7 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.HistoryEnd;
+import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -97,6 +98,25 @@ class KeyPlacementTest {
     assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
     assertThatThrownBy(() -> job.updateJob(setup.setOption("key_order_check", "source")))
         .hasMessageContaining("cannot change to source");
+  }
+
+  @Test
+  void listsTheMisplacedUnreadKeysWhenTheSinksTakeOverTheCheck() throws Exception {
+    sendVersion(1);
+    SourceJob job = submitJob(KEY_ORDER);
+    job.resumeJob().pollRows(KEY_COUNT);
+    sendMisplacedRow(7, 2);
+    sendVersion(3);
+    sendMisplacedRow(7, 4);
+    sendMisplacedRow(8, 4);
+    SourceState state = getState(job);
+    List<String> keys = new ArrayList<>();
+
+    MisplacedKeys.scanKeys(state, KafkaOptions.parse(state.options()), keys::add);
+
+    assertThat(keys).containsExactlyInAnyOrder("{\"id\":7}", "{\"id\":8}");
+    assertThat(job.updateJob(setup.setOption("key_order_check", "sink")).dependsOnOffsets())
+        .isTrue();
   }
 
   @Test

@@ -12,12 +12,13 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Converts the first records of offset ranges to rows, for a command. Not thread-safe. */
+/** Converts the records of offset ranges to rows, for a command. Not thread-safe. */
 final class RowScanner {
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
 
@@ -51,6 +52,15 @@ final class RowScanner {
     return !hasOmittedRecord
         && IntStream.range(0, ends.size())
             .allMatch(partition -> reached.get(partition).offset() >= ends.get(partition));
+  }
+
+  /** Like {@link #scanRows}, without a limit of bytes or time. */
+  void scanAllRows(List<Long> starts, List<Long> ends, RowVisitor visitor) throws IOException {
+    TopicScan.scanRecords(
+        options,
+        TopicScan.createPositions(starts),
+        ends,
+        (partition, chunk, index) -> visitRecord(partition, chunk, index, visitor));
   }
 
   /** Returns the indexes of the columns in which a change event had a large value. */
