@@ -159,6 +159,10 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
           .toList()
           .forEach(result -> progress.addAll(result.join()));
     }
+    // All topics share the dead-letter topic. Without any lag, Kafka has not answered.
+    if (progress.stream().anyMatch(split -> split.lag() != null)) {
+      topics.getFirst().getDeadLetterPublisher().findVisibilityWarning().ifPresent(warnings);
+    }
     return progress;
   }
 }

@@ -74,6 +74,10 @@ final class TopicSource {
     return options;
   }
 
+  DeadLetterPublisher getDeadLetterPublisher() {
+    return deadLetters;
+  }
+
   List<String> discoverPartitions() throws IOException {
     return listSplitIds(
         options.state().isBounded()

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.InputRequirement;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.AutoClose;
@@ -129,6 +131,25 @@ class DeadLetterTest {
     assertThat(letters.readRecords())
         .map(ConsumerRecord::value)
         .isEqualTo(raisesLimit ? List.of("first", large, "last") : List.of("first", "last"));
+  }
+
+  @Test
+  void warnsWhileAnOldTransactionHidesLetters() throws Exception {
+    try (SourceJob job = submitJob();
+        KafkaProducer<String, String> producer = letters.createProducer()) {
+      long timestampMillis = System.currentTimeMillis() - 300_000;
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(letters.getName(), 0, timestampMillis, null, "old")).get();
+      letters.sendValues(0, List.of("hidden"));
+      assertThatThrownBy(job::runMonitor)
+          .hasMessageContainingAll(letters.getName(), "partition 0, offset 0", "find-hanging");
+
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(letters.createRecord(0, null, "recent")).get();
+      assertThatCode(job::runMonitor).doesNotThrowAnyException();
+      producer.abortTransaction();
+    }
   }
 
   @Test

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -117,6 +118,20 @@ public final class DeadLetterPublisher {
               e);
         }
       }
+    }
+  }
+
+  /** Returns a warning if consumers cannot read letters that have been published. */
+  public Optional<String> findVisibilityWarning() {
+    if (!options.deadLetters().isEnabled()) {
+      return Optional.empty();
+    }
+    try {
+      return TopicAdmin.runQuery(
+          letterTopic, admin -> OpenTransactionCheck.findWarning(letterTopic, admin));
+    } catch (IOException _) {
+      // The next backup or letter reports that the topic is unavailable.
+      return Optional.empty();
     }
   }
 
