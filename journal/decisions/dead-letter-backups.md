@@ -21,4 +21,4 @@ The broker alone decides whether a record is too large, since the limit may be u
 
 **Test.** `DeadLetterTest`, of which every case failed before the change. Its seeded test mixes recoveries, updates that change which records are valid, and retention.
 
-**Open.** Four runs on real processes killed workers and the only broker while every tenth record was invalid. The first, at a load average near 100, had all 90,000 rows, but a `read_committed` consumer counted only 8,390 of 10,000 letters after 180 s. Its logs and the job's warnings were not kept. Three more runs were exact, with 7 broker kills in all and 12 jobs in the last. The candidates are a transaction that stayed open in the dead-letter topic, a monitor round that did not return, and a real loss of one round's letters. Comparing the topic's last stable offset with its end, and the group's offsets with the letters, would tell them apart. 0.3.0 was not run under these faults.
+**Under faults.** Backups add many short transactions, which raises the exposure to a broker's bug; see `../bugs/kafka/dead-letters-stall.md`.
