@@ -101,6 +101,13 @@ public abstract class SqlKeyOrderContract {
       commitChanges(List.of(new Change(key, vnode, epoch, epoch, operation == DELETE)));
     }
 
+    private void commitUncheckedRow(String key, int vnode) throws SinkException {
+      try (SinkDriver driver = record.createDriver(0)) {
+        driver.claimVnodes();
+        driver.addRow(vnode, key, 1).commitRows();
+      }
+    }
+
     /** Repeats the transaction once, as a switch to recording all keys demands. */
     private void commitChanges(List<Change> changes) throws SinkException {
       try {
@@ -283,10 +290,7 @@ public abstract class SqlKeyOrderContract {
     Job first = createJob(TableKind.CREATED_BY_SINK);
     first.commitRow(INSERT, "own", 0, 1);
     first.commitRow(INSERT, "shared", 0, 2);
-    try (SinkDriver unchecked = new Job(getConnectionOptions()).record.createDriver(0)) {
-      unchecked.claimVnodes();
-      unchecked.addRow(2, "shared", 1).commitRows();
-    }
+    new Job(getConnectionOptions()).commitUncheckedRow("shared", 2);
 
     first.commitRow(INSERT, "shared", 0, 3);
 
@@ -448,12 +452,18 @@ public abstract class SqlKeyOrderContract {
   @Test
   void comparesWithItsOwnRowsFromBeforeTheCheckStarted() throws Exception {
     Job job = createJob(TableKind.CREATED_BY_SINK);
-    try (SinkDriver unchecked = job.record.createDriver(0)) {
-      unchecked.claimVnodes();
-      unchecked.addRow(0, "a", 1).commitRows();
-    }
+    job.commitUncheckedRow("a", 0);
 
     assertStops(() -> job.commitRow(INSERT, "a", 1, 2));
+  }
+
+  @Test
+  void comparesWithRowsFromBeforeTheCheckInATableWithoutPositionColumns() throws Exception {
+    Job job = createJob(TableKind.WITHOUT_POSITION_COLUMNS);
+    job.commitUncheckedRow("a", 0);
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to", () -> assertStops(() -> job.commitRow(INSERT, "a", 1, 2)));
   }
 
   @Test
