@@ -44,17 +44,41 @@ class RetentionRestartTest {
 
   @Test
   void restartsAfterARequestedRewindThatNoContradictionPrecedes() {
-    coordinator.call(
-        Request.newBuilder()
-            .setRewindSink(
-                RewindSinkRequest.newBuilder()
-                    .setJobName("job")
-                    .setSinkName("sink")
-                    .setRewindNumber(1)));
-    coordinator.runFor(Duration.ofMillis(500));
-    assertThat(claimVnodes(/* holdsRow= */ true).hasAccepted()).isTrue();
+    rewindSink(1);
 
     assertRowIsRetainedForAMinute();
+  }
+
+  @Test
+  void shortensALongRetentionInAnOutageThatFollowsRewinds() throws IOException {
+    holdRowUnderLongRetention(Duration.ofMinutes(2));
+    rewindSink(1);
+    rewindSink(2);
+    coordinator.restartFromSnapshot();
+    coordinator.stopDelivery();
+
+    fillDisks();
+    coordinator.runFor(Duration.ofMinutes(2));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isZero();
+  }
+
+  @Test
+  void keepsARowOnFullDisksUnlessTheSinkHasHeldItForAMinuteWithoutARewind() {
+    holdRowUnderLongRetention(Duration.ofSeconds(50));
+    rewindSink(1);
+    coordinator.runFor(Duration.ofSeconds(50));
+    rewindSink(2);
+    coordinator.runFor(Duration.ofSeconds(50));
+    coordinator.stopDelivery();
+
+    fillDisks();
+    coordinator.runFor(Duration.ofMinutes(2));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo(ROW_BYTES);
+
+    coordinator.startDelivery();
+    coordinator.runFor(Duration.ofSeconds(20));
+    assertThat(coordinator.getJob().getRetainedBytes()).isZero();
   }
 
   @Test
@@ -89,6 +113,34 @@ class RetentionRestartTest {
     created.commitBlob(ROW_BYTES);
     created.runFor(Duration.ofSeconds(50));
     return created;
+  }
+
+  private void holdRowUnderLongRetention(Duration duration) {
+    coordinator =
+        new ScriptedCoordinator(
+            job -> job.setRetentionMs(Duration.ofHours(36).toMillis()),
+            sink -> sink.setMaxConnections(1));
+    coordinator.startDelivery();
+    coordinator.commitBlob(ROW_BYTES);
+    coordinator.runFor(duration);
+  }
+
+  private void fillDisks() {
+    for (String nodeId : coordinator.getState().getBlobNodes().keySet()) {
+      coordinator.getHeartbeat(nodeId).setUsedBytes(ROW_BYTES).setFreeBytes(0);
+    }
+  }
+
+  private void rewindSink(long rewindNumber) {
+    coordinator.call(
+        Request.newBuilder()
+            .setRewindSink(
+                RewindSinkRequest.newBuilder()
+                    .setJobName("job")
+                    .setSinkName("sink")
+                    .setRewindNumber(rewindNumber)));
+    coordinator.runFor(Duration.ofMillis(500));
+    assertThat(claimVnodes(/* holdsRow= */ true).hasAccepted()).isTrue();
   }
 
   private void assertRowIsRetainedForAMinute() {

@@ -241,6 +241,10 @@ final class ScriptedCoordinator {
     delivering = true;
   }
 
+  void stopDelivery() {
+    delivering = false;
+  }
+
   Coordinator getCoordinator() {
     return coordinator;
   }

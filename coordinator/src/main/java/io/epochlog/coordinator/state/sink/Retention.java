@@ -32,7 +32,8 @@ import java.util.stream.IntStream;
  * jump of a wall clock has no effect, and a change of leader only lengthens the retention.
  *
  * <p>A restore can remove rows, and a late commit or another restore can put them back. After a
- * restore, the retention of all retained rows therefore starts again.
+ * restore, the retention of all retained rows therefore starts again. A shortage of space can still
+ * release the rows that it could release before, or a long retention would keep a job from its cap.
  */
 public final class Retention {
   /** The retention of a job that sets none. */
@@ -47,6 +48,9 @@ public final class Retention {
   private final long[] confirmedTimesMillis;
   private long timeMillis;
   private long restartTimeMillis;
+
+  /** Snapshots up to this time had been held for the default retention before a restart. */
+  private long releasableTimeMillis;
 
   /** Derived from the snapshots when the leader asks for it. */
   private OptionalLong releasableEndBytes = OptionalLong.empty();
@@ -63,6 +67,7 @@ public final class Retention {
         Arrays.copyOf(Longs.toArray(stored.getConfirmedTimesMsList()), vnodes.getSize());
     timeMillis = stored.getTimeMs();
     restartTimeMillis = stored.getRestartTimeMs();
+    releasableTimeMillis = stored.getReleasableTimeMs();
   }
 
   /** Returns the retention of {@code job}. */
@@ -84,6 +89,7 @@ public final class Retention {
     return RetentionRecord.newBuilder()
         .setTimeMs(timeMillis)
         .setRestartTimeMs(restartTimeMillis)
+        .setReleasableTimeMs(releasableTimeMillis)
         .setReleased(released.copyPoints(released.getAllVnodes()))
         .addAllSnapshots(snapshots)
         .addAllConfirmedTimesMs(Longs.asList(confirmedTimesMillis))
@@ -107,13 +113,13 @@ public final class Retention {
 
   /**
    * Returns the stored bytes from the start of the log to the newest snapshot that every vnode has
-   * held for the default retention. A restart delays their release by at most that duration, and is
+   * held for the default retention. A restart delays the release of only the newest of them, and is
    * ignored so that it does not change the shares of the disks.
    */
   @StateMachineOnly
   public long getReleasableEndBytes() {
     if (releasableEndBytes.isEmpty()) {
-      long dueMillis = Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
+      long dueMillis = computeDefaultRetentionStartMillis();
       releasableEndBytes =
           OptionalLong.of(
               snapshots.reversed().stream()
@@ -189,8 +195,11 @@ public final class Retention {
     command.getHealthyVnodesList().forEach(range -> healthy.set(range.getStart(), range.getEnd()));
     for (RetentionSnapshot snapshot : snapshots) {
       boolean needsSpace = getReleasedBytes() < command.getTargetReleasedBytes();
-      long dueMillis =
-          getStartTimeMillis(snapshot) + (needsSpace ? guaranteedMillis : retentionMillis);
+      long startMillis =
+          needsSpace && snapshot.getTimeMs() <= releasableTimeMillis
+              ? snapshot.getTimeMs()
+              : getStartTimeMillis(snapshot);
+      long dueMillis = startMillis + (needsSpace ? guaranteedMillis : retentionMillis);
       releaseSnapshot(
           snapshot,
           command,
@@ -237,7 +246,16 @@ public final class Retention {
 
   /** Counts the retention of every retained row from {@code startTimeMillis} at the earliest. */
   void restartRetention(long startTimeMillis) {
+    long heldSinceMillis = computeDefaultRetentionStartMillis();
+    if (heldSinceMillis >= restartTimeMillis) {
+      releasableTimeMillis = heldSinceMillis;
+    }
     restartTimeMillis = Math.max(restartTimeMillis, startTimeMillis);
+  }
+
+  /** Returns the time that lies one default retention before the oldest vnode confirmation. */
+  private long computeDefaultRetentionStartMillis() {
+    return Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
   }
 
   private long getStartTimeMillis(RetentionSnapshot snapshot) {
