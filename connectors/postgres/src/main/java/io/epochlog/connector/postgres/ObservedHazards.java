@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.connector.sql.StatementLimit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -13,9 +14,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 record ObservedHazards(
     TransactionLock transactionLock,
     ColumnAdder columnAdder,
+    StatementLimit statementLimit,
     AtomicBoolean hasReceivedMessages,
     AtomicInteger doublingCount) {
   ObservedHazards() {
-    this(new TransactionLock(), new ColumnAdder(), new AtomicBoolean(), new AtomicInteger());
+    this(
+        new TransactionLock(),
+        new ColumnAdder(),
+        new StatementLimit(),
+        new AtomicBoolean(),
+        new AtomicInteger());
   }
 }

@@ -18,6 +18,7 @@ import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.StatementLimit;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableCatalog;
 import io.epochlog.connector.sql.TableColumn;
@@ -438,6 +439,19 @@ final class PostgresSession implements SqlSession {
   @Override
   public boolean isStatementTimeout(SQLException error) {
     return CANCELED_STATE.equals(error.getSQLState());
+  }
+
+  @Override
+  public boolean isNetworkTimeout(SQLException error) {
+    return socketGuard
+        .getCloseReason()
+        .map(socketGuard.describeTimeout()::equals)
+        .orElseGet(() -> Throwables.getRootCause(error) instanceof SocketTimeoutException);
+  }
+
+  @Override
+  public StatementLimit getStatementLimit() {
+    return hazards.statementLimit();
   }
 
   @Override

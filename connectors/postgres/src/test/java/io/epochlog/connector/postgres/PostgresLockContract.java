@@ -102,6 +102,24 @@ abstract class PostgresLockContract extends PostgresTableContract {
     assertThat(queryText("SELECT count(*), sum(hits) FROM events")).containsExactly("60|60");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert", "increment"})
+  void shortensStatementsAfterANetworkTimeout(String mode) throws Exception {
+    Schema schema = createSchema("id int64", "hits int64");
+    openDriver(schema, Map.of("mode", mode)).close();
+    createTrigger("BEFORE INSERT", "PERFORM pg_sleep(0.1)");
+    Sink sink = createSink(schema, Map.of("timeout", "3s", "mode", mode));
+    SinkDriver first = openDriver(sink, schema, 1);
+    IntStream.range(0, 32).forEach(id -> first.addRow(0, id, 1));
+    assertFailure(RETRYABLE, first::commitRows);
+
+    SinkDriver second = openDriver(sink, schema, 1);
+    IntStream.range(0, 32).forEach(id -> second.addRow(0, id, 1));
+    second.commitRows();
+
+    assertThat(queryText("SELECT count(*), sum(hits) FROM events")).containsExactly("32|32");
+  }
+
   @Test
   void addsColumnWithoutQueueingBehindALongTransactionAgain() throws Exception {
     openDriver(1).addRow(0, 1, "a").commitRows();

@@ -185,6 +185,16 @@ public interface SqlSession {
     return false;
   }
 
+  /** Returns whether the client has closed the connection because a statement took too long. */
+  default boolean isNetworkTimeout(SQLException error) {
+    return false;
+  }
+
+  /** Returns the limit for a new connection. It must outlast one that ends in a network timeout. */
+  default StatementLimit getStatementLimit() {
+    return new StatementLimit();
+  }
+
   /** Returns the kind and the reason of {@code error}, with no row value in it or in its causes. */
   SinkException translateError(SQLException error);
 

@@ -2,8 +2,8 @@ package io.epochlog.connector.sql;
 
 import com.google.common.math.IntMath;
 
-/** Keeps the statements of one connection within a timeout that the database has enforced. */
-final class StatementLimit {
+/** Keeps statements within a timeout that an earlier one has exceeded. Thread-safe. */
+public final class StatementLimit {
   private static final int REDUCTION_FACTOR = 4;
 
   private int maxRowCount = Integer.MAX_VALUE;
@@ -11,16 +11,16 @@ final class StatementLimit {
   /** The duration of the last statement that timed out, or 0. */
   private long timeoutNanos;
 
-  int getMaxRowCount() {
+  synchronized int getMaxRowCount() {
     return maxRowCount;
   }
 
-  void recordTimeout(int rowCount, long durationNanos) {
+  synchronized void recordTimeout(int rowCount, long durationNanos) {
     maxRowCount = Math.max(1, rowCount / REDUCTION_FACTOR);
     timeoutNanos = durationNanos;
   }
 
-  void recordSuccess(int rowCount, long durationNanos) {
+  synchronized void recordSuccess(int rowCount, long durationNanos) {
     if (rowCount == maxRowCount && REDUCTION_FACTOR * durationNanos < timeoutNanos) {
       maxRowCount = IntMath.saturatedMultiply(2, maxRowCount);
     }

@@ -44,7 +44,7 @@ final class TargetTable {
   private final BitSet unusedColumns = new BitSet();
 
   private final @Nullable DeadLetterTable deadLetters;
-  private final StatementLimit statementLimit = new StatementLimit();
+  private final StatementLimit statementLimit;
   private boolean hasWrittenSinceSavepoint;
 
   TargetTable(
@@ -65,6 +65,7 @@ final class TargetTable {
         new TableCatalog(session, connection, options).matchColumns(table, tableColumns);
     writer = writerFactory.createWriter(columns);
     policy = new RejectionPolicy(session, options, table, columns, initialColumnCount);
+    statementLimit = session.getStatementLimit();
     rolledBackRows = session.findRolledBackRows();
     int operationIndex = options.schema().getColumnCount() + RowBuffer.OPERATION_INDEX;
     acceptsRetractions =
@@ -254,6 +255,9 @@ final class TargetTable {
     } catch (SQLException e) {
       if (session.isStatementTimeout(e) && rowIndexes.length > 1) {
         statementLimit.recordTimeout(rowIndexes.length, System.nanoTime() - startNanos);
+      } else if (session.isNetworkTimeout(e)) {
+        statementLimit.recordTimeout(rowIndexes.length, System.nanoTime() - startNanos);
+        throw e;
       } else if (!session.isRowError(e)) {
         throw e;
       }

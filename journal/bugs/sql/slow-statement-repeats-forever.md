@@ -1,0 +1,19 @@
+# A statement that outlasted `timeout` was repeated forever
+
+**Found by** an independent test of the catch-up balancer on real processes.
+
+**Symptom.** A table had a trigger of 2 ms a row, and one epoch had over 20,000 rows of a hot key. The balancer isolated that vnode, but its sink task committed nothing in three minutes. Every attempt but the first ended with "the server did not respond within timeout (30000 ms)". Two of five jobs stalled like this.
+
+**Cause.** A transaction holds all of a vnode's rows of an epoch, so it cannot shrink. The worker doubles its own timeout, but the socket's `timeout` is fixed. `StatementLimit` shortened statements only after a `statement_timeout`, and ended with its connection.
+
+**Fix.** A network timeout also lowers the limit to a quarter of the statement's rows, and the limit outlasts the connection. It doubles after each fast statement, so an outage costs only a few small statements.
+
+| Option, rejected by reasoning | Why not |
+|---|---|
+| Start every connection with small statements | It changes the statements of all healthy sinks. |
+| Double the socket's timeout | The option would no longer bound how long a dead server goes unnoticed. |
+| Lower the limit after every abort | A probe aborts after 1.5 s, and that duration would then bound the limit's growth. |
+
+**Limit.** A single row, or a commit with deferred triggers, must still fit in `timeout`.
+
+**Test.** `PostgresLockContract.shortensStatementsAfterANetworkTimeout` fails in all three modes without the fix.
