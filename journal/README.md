@@ -39,6 +39,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Exact checks of key order and of compaction gaps in the Kafka source](decisions/kafka-key-order.md)
 - [Key order when a topic gains partitions](decisions/kafka-partition-growth.md)
 - [The Kafka source](decisions/kafka-source.md)
+- [Checking key order in the sink's transaction](decisions/key-order-check-in-sinks.md)
 - [Keys beyond memory](decisions/keys-beyond-memory.md)
 - [Lanes: ownership, boundaries and balancing](decisions/lane-balancing.md)
 - [A late writer: roll back all, or hand over its splits](decisions/late-writer.md)
@@ -199,6 +200,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A Flink job keyed by a window's start failed at 2,097,152 keys](bugs/flink/flink-timestamp-key-limit.md)
 - [The end of a Flink input turns an update into a delete](bugs/flink/input-ends-within-update.md)
 - [A steady flow of key changes fails a Flink job](bugs/flink/key-changes-fail-job.md)
+- [The record of key mappings missed moved keys, and refused unchanged ones](bugs/flink/key-mapping-records.md)
 - [The Flink sink reorders a changelog without a key](bugs/flink/keyless-changelog-reordered.md)
 - [A run without its predecessor's state moves keys without a barrier](bugs/flink/new-run-moves-keys.md)
 - [A refused embedded checkpoint passes at the next attempt](bugs/flink/refused-cut-passes-on-retry.md)
@@ -365,6 +367,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A sink took the key table of another table of its table's name](bugs/sql/key-table-of-replaced-table.md)
 - [A missing partition or a late parent row made dead letters of valid rows](bugs/sql/late-parent-makes-dead-letters.md)
 - [An index build on an old partition stopped the sink](bugs/sql/locks-of-unwritten-partitions.md)
+- [The records of a SQL table missed some of its writers](bugs/sql/missed-table-writers.md)
 - [A new job brought a deleted key back at an older version](bugs/sql/new-job-restores-deleted-key.md)
 - [The connection probe asked a standby](bugs/sql/probe-asks-standby.md)
 - [Several kinds of rejected row were neither named nor dead-lettered](bugs/sql/rejected-row-not-isolated.md)

@@ -48,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 public abstract class SinkContract {
   /** The schema of most tests. */
-  protected static final Schema SCHEMA = createSchema("id int64", "name string");
+  public static final Schema SCHEMA = createSchema("id int64", "name string");
 
   protected static final VnodeRange ALL_VNODES = new VnodeRange(0, 4);
 

@@ -212,6 +212,54 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
   }
 
   @Test
+  void fencesAnotherClusterWithVersionsAndNoCommit() throws Exception {
+    FakeJob first = submitVersionedJob(new FakeCatalog(), "a");
+    claimTable(first);
+    FakeJob second = submitVersionedJob(catalog, "b");
+    deleteKey(second, 1, 3);
+
+    assertStops(first).contains("has taken over");
+    first.allowReplay();
+    assertStops(first).contains("--key-table", second.getKeyTableName());
+    first.chooseKeyTable(second.getKeyTableName());
+    commitRow(first, 1, 2);
+
+    assertThat(readIds()).isEmpty();
+    assertStops(second).contains("has taken over");
+  }
+
+  @Test
+  void sharesATableWithAnotherClusterThatForgetsDeletedKeys() throws Exception {
+    FakeJob first = submitVersionedJob(new FakeCatalog(), "a");
+    claimTable(first);
+    FakeJob second =
+        catalog
+            .submitJob(VERSIONED_SCHEMA, "b")
+            .addSink(createVersionedOptions("events").withOption("deleted_keys", "forget"));
+    commitRow(second, 1, 1);
+    commitRow(first, 2, 1);
+    first.replaceSink(createVersionedOptions("events"), ReplacementKind.INHERITED);
+    commitRow(first, 3, 1);
+    commitRow(second, 4, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", _epoch bigint, _vnode integer, _seq bigint"})
+  void acceptsTheInputOfADroppedStagingTableInAPrefilledTable(String positionColumns)
+      throws Exception {
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createOptions("staging")), 1, 1);
+    executeSql("DROP TABLE staging");
+    executeSql("CREATE TABLE events (id bigint, version bigint, name text" + positionColumns + ")");
+    executeSql("INSERT INTO events (id) VALUES (2)");
+
+    commitRow(submitJob(catalog, "a"), 1, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
   void keepsTheKeyTableOfATableThatWasSwappedIn() throws Exception {
     FakeJob reloading =
         catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createVersionedOptions("reloaded"));

@@ -111,7 +111,8 @@ final class TargetSearch {
             new SharedTarget(
                 other.job(),
                 other.target(),
-                "table %s (under its former name)".formatted(tableName.orElse(""))));
+                "table %s (under its former name, through a partition, or as a possible copy of a dropped table)"
+                    .formatted(tableName.orElse(""))));
       }
     }
     for (JobRecord job : fetchWriters().foreignJobs()) {

@@ -9,7 +9,9 @@ import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Reads the primary of each shard. A standby may lack the latest rows. */
 record PostgresShardReader(PostgresOptions options) implements ShardReader {
@@ -86,6 +88,34 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
         "SELECT id::oid FROM to_regclass(?) id WHERE id IS NOT NULL",
         row -> systemId + "/" + row.getString(1),
         table.toString());
+  }
+
+  /** Reads {@code pg_inherits}, because {@code pg_partition_tree} locks every partition. */
+  @Override
+  public Map<String, TableName> findOverlappingTables(Connection connection, TableName table)
+      throws SQLException {
+    String systemId = ServerIdentity.readIdentity(connection).systemId();
+    return Statements.queryRows(
+            connection,
+            """
+            WITH RECURSIVE ancestors (id) AS (
+              SELECT inhparent FROM pg_inherits WHERE inhrelid = to_regclass(?)
+              UNION SELECT inhparent FROM pg_inherits JOIN ancestors ON inhrelid = id),
+            descendants (id) AS (
+              SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass(?)
+              UNION SELECT inhrelid FROM pg_inherits JOIN descendants ON inhparent = id)
+            SELECT id, nspname, relname FROM (TABLE ancestors UNION TABLE descendants) related
+              JOIN pg_class ON pg_class.oid = id JOIN pg_namespace ON pg_namespace.oid = relnamespace
+            WHERE relispartition OR relkind = 'p'
+            """,
+            row ->
+                Map.entry(
+                    systemId + "/" + row.getString(1),
+                    new TableName(row.getString(2), row.getString(3))),
+            table.toString(),
+            table.toString())
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /** Every role may read the size of a table, which is 0 until its first row and after TRUNCATE. */

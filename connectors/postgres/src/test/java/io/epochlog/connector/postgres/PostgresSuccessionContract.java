@@ -9,6 +9,7 @@ import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkDriver;
@@ -322,6 +323,63 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
 
     assertThat(readIds()).containsExactly(2L);
     assertStops(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(keeping))
+        .contains("would replay split a");
+  }
+
+  @Test
+  void findsTheWriterOfATableThatWasSwappedInBeforeADumpAndRestore() throws Exception {
+    FakeJob outdated = submitVersionedJob(catalog, "a");
+    commitRow(outdated, 3, 1);
+    FakeJob reloading =
+        catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(createVersionedOptions("reloaded"));
+    commitRow(reloading, 2, 1);
+    deleteKey(reloading, 1, 3);
+    List.of(outdated, reloading).forEach(FakeJob::dropJob);
+    executeSql("DROP TABLE events; ALTER TABLE reloaded RENAME TO events");
+    recreateTables("events", "epochlog_progress");
+    ConnectorOptions keeping = createVersionedOptions("events").withOption("deleted_keys", "keep");
+
+    assertStops(submitJob(catalog, "b")).contains("would replay split b");
+    FakeJob next = catalog.submitJob(VERSIONED_SCHEMA, "c").addSink(keeping);
+    assertStops(next).contains(outdated.getKeyTableName(), reloading.getKeyTableName());
+    next.chooseKeyTable(reloading.getKeyTableName());
+    commitRow(next, 1, 2);
+
+    assertThat(readIds()).containsExactly(2L);
+    assertStops(submitJob(catalog, "b")).contains("would replay split b");
+  }
+
+  @Test
+  void findsTheWritersOfTablesThatExchangedNamesBeforeADumpAndRestore() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
+    commitRow(
+        new FakeCatalog().submitJob(VERSIONED_SCHEMA, "b").addSink(createOptions("other")), 2, 1);
+    executeSql(
+        "ALTER TABLE events RENAME TO swapped; ALTER TABLE other RENAME TO events; ALTER TABLE swapped RENAME TO other");
+    recreateTables("events", "other", "epochlog_progress");
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to", () -> assertStops(submitJob(catalog, "b")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"events,part,false", "part,events,false", "part,events,true"})
+  void comparesTheInputsOfAPartitionAndItsParent(String table, String other, boolean isRestored)
+      throws Exception {
+    String createSql =
+        """
+        CREATE TABLE events (id bigint, version bigint, name text) PARTITION BY RANGE (id);
+        CREATE TABLE part PARTITION OF events DEFAULT;
+        """;
+    executeSql(createSql);
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createOptions(table)), 1, 1);
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(createOptions(other)), 2, 1);
+    if (isRestored) {
+      executeSql("DROP TABLE events;" + createSql + "INSERT INTO events VALUES (1), (2)");
+      recreateTables("epochlog_progress");
+    }
+
+    assertStops(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createOptions(other)))
         .contains("would replay split a");
   }
 

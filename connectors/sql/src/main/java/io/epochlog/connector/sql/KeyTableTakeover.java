@@ -122,9 +122,11 @@ final class KeyTableTakeover {
    * its key table along, unless the table has its own.
    *
    * @param hadKeyTable whether the sink's record shows that it had a key table with versions
+   * @param isFenced whether another sink has taken over the table, and may have deleted keys since
    */
-  Decision decideForMovedSink(boolean hadKeyTable) throws SQLException, SinkException {
-    if (!options.keyOrder().hasVersion() || !location.hasRows()) {
+  Decision decideForMovedSink(boolean hadKeyTable, boolean isFenced)
+      throws SQLException, SinkException {
+    if (!options.keyOrder().hasVersion() || !(isFenced || location.hasRows())) {
       return new Unchanged();
     }
     if (hadKeyTable && !location.hasTable(ownTable)) {
@@ -133,7 +135,7 @@ final class KeyTableTakeover {
           Optional.empty());
     }
     for (TableWriter writer : writers.getWriters()) {
-      if (writer.getSinkId().equals(claim.sinkId()) && !writer.hasMoved()) {
+      if (!isFenced && writer.getSinkId().equals(claim.sinkId()) && !writer.hasMoved()) {
         return new Unchanged();
       }
     }
@@ -149,6 +151,34 @@ final class KeyTableTakeover {
       }
     }
     return new Unchanged();
+  }
+
+  /**
+   * Returns the sinks of other clusters that would record later deletes in their own key tables.
+   * The job's first sink of the table must fence them, unless {@code deleted_keys} is {@code
+   * forget}.
+   */
+  List<TableWriter> listCompetingWriters() throws SinkException {
+    if (!options.keyOrder().hasVersion()
+        || options.keyOrder().forgetsDeletedKeys()
+        || writers.getWriters().stream().anyMatch(writer -> writer.belongsTo(claim.logId()))) {
+      return List.of();
+    }
+    List<TableWriter> competing =
+        writers.getWriters().stream()
+            .filter(writer -> writer.state() == TableWriter.State.UNKNOWN)
+            .filter(writer -> writer.hasVersions() && !writer.hasMoved())
+            .toList();
+    for (TableWriter writer : competing) {
+      if (!writer.progressTable().isWritable()) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "%s may still delete keys from table %s. Grant this user UPDATE on %s, so that it can fence that sink, or set deleted_keys: forget if the jobs have no key in common"
+                .formatted(writer.describeSink(), location.table(), writer.progressTable().name()),
+            null);
+      }
+    }
+    return competing;
   }
 
   /**
@@ -263,6 +293,16 @@ final class KeyTableTakeover {
       return Optional.of(
           "the table may be a copy of %s, which %s has written, or may have replaced it"
               .formatted(last.getTable(), sink));
+    }
+    if (!writers.hasTableId(last)) {
+      for (TableWriter possible : writers.listPossibleWriters()) {
+        Optional<TableName> other = findKeyTable(possible);
+        if (possible.hasVersions() && other.isPresent() && !other.equals(findKeyTable(last))) {
+          return Optional.of(
+              "the table was restored, and may be the former table %s, whose key table is %s"
+                  .formatted(possible.getTable(), other.get()));
+        }
+      }
     }
     if (last.hasMoved()) {
       return Optional.of(sink + " has taken its key table along to another table");

@@ -5,6 +5,7 @@ import io.epochlog.client.connector.TargetHistory;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Reads the catalog and the tables of one sink's shards, and creates nothing there. */
@@ -30,6 +31,12 @@ public interface ShardReader {
 
   /** Implements {@link TargetHistory#tableIds}. A missing table has none. */
   List<String> listTableIds(Connection connection, TableName table) throws SQLException;
+
+  /** Returns the partitions of {@code table}, and the tables of which it is one, by table id. */
+  default Map<String, TableName> findOverlappingTables(Connection connection, TableName table)
+      throws SQLException {
+    return Map.of();
+  }
 
   /** Returns whether a trigger or a rule of an existing table may have written rows elsewhere. */
   boolean mayRedirectRows(Connection connection, TableName table) throws SQLException;

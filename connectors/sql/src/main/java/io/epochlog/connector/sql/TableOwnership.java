@@ -182,7 +182,7 @@ final class TableOwnership {
     if (ownRows.getFirst().isFenced()) {
       throw InputCheck.createStop(
           claim,
-          "another sink has taken over table %s, which had no row of this sink, or its key table. It may write the same input, so remove one of the two sinks"
+          "another sink has taken over table %s, which had no row of this sink, or its key table. It may write the same input or delete the same keys, so remove one of the two sinks"
               .formatted(location.table()),
           SharingRules.REPLAY_OPTION);
     }
@@ -225,6 +225,9 @@ final class TableOwnership {
                 wasAccepted || !ownRows.isEmpty()));
       }
       decision = decideKeyTable(takeover, ownRows, facts);
+      if (job.isPresent()) {
+        fenced.addAll(takeover.listCompetingWriters());
+      }
     } catch (SinkException stop) {
       if (ownRows.equals(readOwnRows()) && facts.hasOwnProgress() == location.hasProgress(claim)) {
         throw stop;
@@ -271,6 +274,7 @@ final class TableOwnership {
       TableWriters writers, InputCheck check, List<VnodeProgress> start, boolean wasAccepted)
       throws SQLException, SinkException {
     List<TableWriter> others = new ArrayList<>(writers.getWriters());
+    others.addAll(writers.listPartitionWriters());
     others.removeIf(this::isContinued);
     Optional<TableWriter> continued =
         writers.getWriters().stream()
@@ -309,9 +313,14 @@ final class TableOwnership {
     if (facts.hasOwnProgress()) {
       return own.isEmpty()
           ? new KeyTableTakeover.Unchanged()
-          : takeover.decideForMovedSink(!own.get().getVersionSignature().isEmpty());
+          : takeover.decideForMovedSink(
+              !own.get().getVersionSignature().isEmpty(), ownRows.getFirst().isFenced());
     }
-    boolean isDecided = own.isPresent() && !own.get().getClaimed() && isSameTable(own.get());
+    boolean isDecided =
+        own.isPresent()
+            && !own.get().getClaimed()
+            && !ownRows.getFirst().isFenced()
+            && isSameTable(own.get());
     return isDecided
         ? new KeyTableTakeover.Unchanged()
         : takeover.decideForNewSink(facts.isTableEmpty());
@@ -336,6 +345,7 @@ final class TableOwnership {
         .addAllTableIds(location.listTableIds(table))
         .setProgressTableName(location.progressTable().name())
         .addAllProgressTableIds(location.listTableIds(location.progressTable()))
+        .setVnodeColumnPresent(location.hasVnodeColumn())
         .setClaimed(location.hasProgress(claim))
         .setInputDigest(computeDigest(job))
         // A reader with an outdated assignment must not make an applied statement pending again.
@@ -397,7 +407,7 @@ final class TableOwnership {
   private boolean isSameTable(WriterRecord record) throws SQLException {
     return hasSameId(record)
         || (hasSameName(record)
-            && TableWriters.isIdOutdated(location, record, location.progressTable()));
+            && TableWriters.isIdOutdated(record, location.listTableIds(location.progressTable())));
   }
 
   private boolean hasSameId(WriterRecord record) throws SQLException {

@@ -5,11 +5,14 @@ import io.epochlog.rpc.proto.WriterRecord;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * The sinks whose rows one table may have.
@@ -22,6 +25,7 @@ final class TableWriters {
   private final TargetLocation location;
   private final StoreWriters store;
   private final List<TableWriter> matches = new ArrayList<>();
+  private final Map<TableName, List<String>> idsByProgressTable = new HashMap<>();
   private final List<TableWriter> writers;
   private final boolean isReplaced;
 
@@ -92,22 +96,55 @@ final class TableWriters {
             || location.isAdjacent(writer.progressTable().name()));
   }
 
-  /**
-   * Returns the recorded sinks whose table is gone, if this table has rows and no writer. It may be
-   * one of those tables after a rename and a restore.
-   */
-  List<TableWriter> listPossibleWriters() throws SQLException {
-    List<TableWriter> possible = new ArrayList<>();
-    if (writers.isEmpty() && location.hasRows()) {
-      for (TableWriter writer : store.getWriters()) {
-        if (writer.isRecorded()
-            && location.isAdjacent(writer.progressTable().name())
-            && isTableGone(writer)) {
-          possible.add(writer);
-        }
+  /** Returns the writers of the table's partitions, and of the tables of which it is one. */
+  List<TableWriter> listPartitionWriters() throws SQLException {
+    Map<String, TableName> tablesById =
+        location.reader().findOverlappingTables(location.connection(), location.table());
+    List<TableWriter> found = new ArrayList<>();
+    for (TableWriter writer : listOtherWriters()) {
+      if (writer.record().getTableIdsList().stream().anyMatch(tablesById::containsKey)
+          || (tablesById.containsValue(writer.getTable()) && isIdOutdated(writer))) {
+        found.add(writer);
       }
     }
+    return found;
+  }
+
+  /**
+   * Returns the recorded sinks whose table is gone, and may be this table after a rename and a
+   * restore. Writers that match only by name do not exclude that, because the rename may have
+   * replaced their table.
+   */
+  List<TableWriter> listPossibleWriters() throws SQLException {
+    if (matches.stream().anyMatch(this::excludesRenamedTable) || !location.hasRows()) {
+      return List.of();
+    }
+    List<TableWriter> possible = new ArrayList<>();
+    for (TableWriter writer : listOtherWriters()) {
+      if (writer.isRecorded()
+          && location.isAdjacent(writer.progressTable().name())
+          && (writers.isEmpty() || isIdOutdated(writer))
+          && isTableGone(writer)) {
+        possible.add(writer);
+      }
+    }
+    Predicate<TableWriter> hasWrittenVnodes = writer -> writer.record().getVnodeColumnPresent();
+    if (possible.stream().anyMatch(hasWrittenVnodes)
+        && (!location.hasVnodeColumn() || (showsVnodes() && !hasVnodeValues()))) {
+      possible.removeIf(hasWrittenVnodes);
+    }
     return possible;
+  }
+
+  /** An empty table had no earlier rows, and a present sink moves to its own restored table. */
+  private boolean excludesRenamedTable(TableWriter match) {
+    return hasTableId(match)
+        ? match.record().getStartedEmpty()
+        : match.state() == TableWriter.State.PRESENT && !match.hasMoved();
+  }
+
+  boolean hasTableId(TableWriter writer) {
+    return store.hasTableId(writer.record());
   }
 
   boolean isTableGone(TableWriter writer) throws SQLException {
@@ -176,15 +213,19 @@ final class TableWriters {
   }
 
   private boolean isIdOutdated(TableWriter writer) throws SQLException {
-    return isIdOutdated(location, writer.record(), writer.progressTable().name());
+    TableName progressTable = writer.progressTable().name();
+    List<String> progressTableIds = idsByProgressTable.get(progressTable);
+    if (progressTableIds == null) {
+      progressTableIds = location.listTableIds(progressTable);
+      idsByProgressTable.put(progressTable, progressTableIds);
+    }
+    return isIdOutdated(writer.record(), progressTableIds);
   }
 
   /** Returns whether only its name identifies the table of {@code record}. */
-  static boolean isIdOutdated(TargetLocation location, WriterRecord record, TableName progressTable)
-      throws SQLException {
+  static boolean isIdOutdated(WriterRecord record, List<String> progressTableIds) {
     return record.getTableIdsCount() == 0
         || (record.getProgressTableIdsCount() > 0
-            && Collections.disjoint(
-                record.getProgressTableIdsList(), location.listTableIds(progressTable)));
+            && Collections.disjoint(record.getProgressTableIdsList(), progressTableIds));
   }
 }

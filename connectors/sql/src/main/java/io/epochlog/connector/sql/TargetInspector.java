@@ -43,7 +43,10 @@ record TargetInspector(SqlSinkOptions options, ShardReader reader) {
           writers.listOtherWriters().forEach(writer -> otherSinkIds.add(writer.getSinkId()));
           boolean isEmpty = location.isEmpty();
           for (TableWriter writer :
-              Iterables.concat(writers.getWriters(), writers.listPossibleWriters())) {
+              Iterables.concat(
+                  writers.getWriters(),
+                  writers.listPartitionWriters(),
+                  writers.listPossibleWriters())) {
             sinkIds.add(writer.getSinkId());
             if (!isEmpty
                 && writer.mayHaveCommitted()
