@@ -1,6 +1,5 @@
 package io.epochlog.cli.admin;
 
-import com.google.common.base.Throwables;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.Polling;
@@ -19,9 +18,6 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TargetRecord;
-import java.net.ConnectException;
-import java.net.UnknownHostException;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,7 +41,6 @@ record EndedSinks(
 
   private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final String MISSING_DATABASE_STATE = "3D000";
 
   /** One store that a sink has written. */
   private record Shard(TargetRecord target, Sink sink, int index) {
@@ -118,7 +113,8 @@ record EndedSinks(
 
   /**
    * Returns true if this command can reach {@code shard}, and false if no commit is in flight to
-   * it. Otherwise it refuses the removal.
+   * it. Otherwise it refuses the removal. No connection error proves that the server has stopped,
+   * because a proxy or another server at that address can cause the same error.
    */
   private boolean needsFence(Shard shard, Set<String> pausedNames) {
     try {
@@ -126,32 +122,13 @@ record EndedSinks(
       return true;
     } catch (SinkException failure) {
       String name = shard.target().getSpec().getName();
-      boolean isPresentTarget = !shard.target().hasLastEpoch();
-      if ((isStoreGone(failure) && (!isPresentTarget || waitForDisconnection(name)))
-          || (isPresentTarget && settleCommits(name, pausedNames))) {
+      if (!shard.target().hasLastEpoch() && settleCommits(name, pausedNames)) {
         return false;
       }
       throw new CommandException(
           "nothing was removed: %s. Repeat the command once it can reach the target with the sink's credentials. If the table is not used again, or may get one more commit, pass %s"
               .formatted(shard.describeFailure(failure), ABANDON_OPTION));
     }
-  }
-
-  /** A server that does not listen, or lacks the database, has no session that could commit. */
-  private static boolean isStoreGone(SinkException failure) {
-    return Throwables.getCausalChain(failure).stream()
-        .anyMatch(
-            cause ->
-                cause instanceof ConnectException
-                    || cause instanceof UnknownHostException
-                    || (cause instanceof SQLException error
-                        && MISSING_DATABASE_STATE.equals(error.getSQLState())));
-  }
-
-  /** The workers may reach a server at an address where this machine finds none. */
-  private boolean waitForDisconnection(String sinkName) {
-    Polling.waitUntil(PAUSE_TIMEOUT, POLL_INTERVAL, () -> fetchSink(sinkName).getDisconnected());
-    return fetchSink(sinkName).getDisconnected();
   }
 
   /**

@@ -321,12 +321,10 @@ public final class ReaderController {
         .flatMap(SinkTaskSession::describeMissingActors)
         .forEach(status::addWaitingFor);
     status.setFailoverSuspected(sinkTasks.stream().anyMatch(SinkTaskSession::isFailoverSuspected));
-    status
-        .setDisconnected(sinkTasks.stream().allMatch(SinkTaskSession::isDisconnected))
-        .setCommitsSettled(
-            sink.isPaused()
-                && !sinkTasks.isEmpty()
-                && sinkTasks.stream().allMatch(SinkTaskSession::areCommitsSettled));
+    status.setCommitsSettled(
+        sink.isPaused()
+            && !sinkTasks.isEmpty()
+            && sinkTasks.stream().allMatch(SinkTaskSession::areCommitsSettled));
     STATES_BY_SEVERITY.stream()
         .flatMap(state -> sinkTasks.stream().filter(sinkTask -> sinkTask.getState() == state))
         .findFirst()

@@ -168,10 +168,6 @@ final class SinkTaskSession {
     return pauseConfirmed && areCommitsSettled;
   }
 
-  boolean isDisconnected() {
-    return pauseConfirmed || connectionFailed;
-  }
-
   boolean hasConnectionFailed() {
     return connectionFailed && state == SinkTaskState.SINK_TASK_RETRYING;
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.system.TestCluster.CommandResult;
+import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.PostgresServer;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -79,7 +81,7 @@ class SinkSuccessionIT extends WarehouseFixture {
   @Test
   void fencesADiscardedSinkInATargetThatItHasLeft() throws Exception {
     startJob(formatWarehouse());
-    String moved = formatSink("warehouse", postgres.getUrl("moved"), "table: events");
+    String moved = formatSink("warehouse", createDatabase(database + "_moved"), "table: events");
     cluster.runCommand("sink", "update", "events", writeFile("sink.yaml", moved));
 
     cluster.runCommand("job", "drop", "events", "--discard-undelivered");
@@ -91,31 +93,12 @@ class SinkSuccessionIT extends WarehouseFixture {
         .containsExactly(Long.toString(Long.MAX_VALUE - 1));
   }
 
-  /** The triggers make the server hold a commit that it has received. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void commitsNothingAfterItsJobIsDropped(boolean isTargetReachable) throws Throwable {
-    executeSql(
-        url,
-        """
-        CREATE TABLE events (id bigint, day date);
-        CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
-        CREATE TABLE pending (id integer);
-        CREATE CONSTRAINT TRIGGER delay AFTER INSERT ON pending INITIALLY DEFERRED
-          FOR EACH ROW EXECUTE FUNCTION delay_commit();
-        CREATE FUNCTION defer_delay() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO pending VALUES (1); RETURN NULL; END';
-        CREATE TRIGGER defer AFTER INSERT ON events FOR EACH STATEMENT EXECUTE FUNCTION defer_delay()
-        """);
-    String waitersSql =
-        "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND classid = 0 AND pid <> pg_backend_pid() AND NOT granted";
     try (Connection holder = DriverManager.getConnection(url, PostgresServer.USER, "");
         Statement statement = holder.createStatement()) {
-      statement.execute("SELECT pg_advisory_lock(7)");
-      submitJob(
-          formatJob(SOURCE, formatSink("warehouse", url, "table: events, lock_timeout: 10m")));
-      await().atMost(Duration.ofMinutes(1)).until(() -> !executeSql(url, waitersSql).isEmpty());
+      submitJobWithBlockedCommit(statement, url);
       postgres.executeSql(
           "ALTER DATABASE %s ALLOW_CONNECTIONS %b".formatted(database, isTargetReachable));
       CommandResult drop = cluster.tryCommand("job", "drop", "events", "--discard-undelivered");
@@ -132,10 +115,35 @@ class SinkSuccessionIT extends WarehouseFixture {
     assertThat(readRows(url, "events")).as("rows committed after the drop").isEmpty();
   }
 
+  @Test
+  void refusesToDiscardASinkWithACommitInFlightBehindAClosedProxy() throws Exception {
+    int serverPort = URI.create(url.substring("jdbc:".length())).getPort();
+    try (Connection holder = DriverManager.getConnection(url, PostgresServer.USER, "");
+        Statement statement = holder.createStatement()) {
+      try (BlackHoleProxy proxy = new BlackHoleProxy(serverPort)) {
+        submitJobWithBlockedCommit(statement, url.replace(":" + serverPort, ":" + proxy.getPort()));
+      }
+
+      assertThat(runRefusedCommand("job", "drop", "events", "--discard-undelivered"))
+          .contains("nothing was removed", "--abandon-target");
+      CommandResult drop =
+          cluster.tryCommand("job", "drop", "events", "--discard-undelivered", "--abandon-target");
+      assertThat(drop.exitCode()).as(drop.errors()).isZero();
+      assertThat(drop.errors()).contains("Warning", "can still arrive");
+    }
+
+    executeSql(url, "BEGIN; LOCK TABLE events; COMMIT");
+    assertThat(readRows(url, "events")).as("rows of the commit in flight").isNotEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void discardsAnUnreachableSinkWithoutACommitInFlight(boolean isServerRunning) throws Exception {
     startJob(formatWarehouse());
+    if (!isServerRunning) {
+      // A crash during a commit would leave that commit unanswered.
+      pauseAndDrain();
+    }
     postgres.executeSql("ALTER DATABASE %s ALLOW_CONNECTIONS false".formatted(database));
     if (!isServerRunning) {
       postgres.stopImmediately();
@@ -221,5 +229,31 @@ class SinkSuccessionIT extends WarehouseFixture {
 
     assertThat(runRefusedCommand("job", "update", outdated))
         .contains("second.db", "use sink update");
+  }
+
+  /**
+   * Makes the server hold a commit that it has received, until the session of {@code statement}
+   * ends.
+   */
+  private void submitJobWithBlockedCommit(Statement statement, String sinkUrl) throws Exception {
+    executeSql(
+        url,
+        """
+        CREATE TABLE events (id bigint, day date);
+        CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
+        CREATE TABLE pending (id integer);
+        CREATE CONSTRAINT TRIGGER delay AFTER INSERT ON pending INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION delay_commit();
+        CREATE FUNCTION defer_delay() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO pending VALUES (1); RETURN NULL; END';
+        CREATE TRIGGER defer AFTER INSERT ON events FOR EACH STATEMENT EXECUTE FUNCTION defer_delay()
+        """);
+    String waitersSql =
+        "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 7 AND classid = 0 AND pid <> pg_backend_pid() AND NOT granted";
+    statement.execute("SELECT pg_advisory_lock(7)");
+    submitJob(
+        formatJob(SOURCE, formatSink("warehouse", sinkUrl, "table: events, lock_timeout: 10m")));
+    await().atMost(Duration.ofMinutes(1)).until(() -> !executeSql(url, waitersSql).isEmpty());
   }
 }
