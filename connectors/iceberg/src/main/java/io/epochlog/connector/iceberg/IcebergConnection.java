@@ -63,6 +63,7 @@ final class IcebergConnection implements CoordinatedConnection {
   // Confined to catalogExecutor.
   private final TableClient commitClient;
   private final TableClient stagingClient;
+  private final WriterCheck writerCheck;
   private @Nullable SnapshotCommitter committer;
 
   IcebergConnection(IcebergOptions options, Schema schema, SinkClaim claim) {
@@ -70,6 +71,7 @@ final class IcebergConnection implements CoordinatedConnection {
     this.schema = schema;
     this.claim = claim;
     keys = PropertyKeys.createKeys(claim);
+    writerCheck = new WriterCheck(options, claim, keys);
     commitClient = new TableClient(options, schema, keys, /* omitsSnapshots= */ false);
     stagingClient =
         isCommittingSinkTask()
@@ -101,6 +103,7 @@ final class IcebergConnection implements CoordinatedConnection {
       callCatalog(
           () -> {
             getCommitter().fencePredecessors(claim.predecessors());
+            getCommitter().checkWriters(writerCheck);
             return true;
           });
       return CoordinatedConnection.super.claimVnodes(initial);
@@ -190,7 +193,7 @@ final class IcebergConnection implements CoordinatedConnection {
             }
           }
           getCommitter().setRetention(retention);
-          getCommitter().commitFiles(expected, next, staged);
+          getCommitter().commitFiles(expected, next, staged, writerCheck);
           return true;
         });
     // Nothing waits for the result. A failure costs a later read, or leaves orphan files.

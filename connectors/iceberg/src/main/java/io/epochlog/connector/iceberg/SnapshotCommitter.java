@@ -84,6 +84,14 @@ final class SnapshotCommitter {
     }
   }
 
+  /** Stops a sink that may not share the table, before it stages a row. */
+  void checkWriters(WriterCheck writerCheck) throws SinkException {
+    Map<String, String> properties = writerCheck.checkClaim(operations.current());
+    if (!properties.isEmpty()) {
+      updateMetadata((_, commit) -> commit.setProperties(properties));
+    }
+  }
+
   boolean isTableMarked() {
     return table.uuid().toString().equals(table.properties().get(keys.tableUuid()));
   }
@@ -133,7 +141,8 @@ final class SnapshotCommitter {
    * a lost reply the JDBC client repeats its update and reports a conflict, and Iceberg's clean-up
    * would then delete the manifests of a committed snapshot. Nothing is deleted here.
    */
-  void commitFiles(TableProgress expected, TableProgress next, List<StagedFiles> staged)
+  void commitFiles(
+      TableProgress expected, TableProgress next, List<StagedFiles> staged, WriterCheck writerCheck)
       throws SinkException, IOException {
     // These checks only avoid useless manifests, so cached metadata suffices unless they fail.
     if (!finder.findProgress(operations.current()).equals(expected)) {
@@ -145,7 +154,7 @@ final class SnapshotCommitter {
     checkCatalogClock();
     checkSnapshotCount();
     try {
-      appendFiles(expected, next, staged);
+      appendFiles(expected, next, staged, writerCheck);
     } catch (IllegalArgumentException | BadRequestException rejection) {
       // Otherwise the same files would be rejected after the partitioning has been corrected.
       for (StagedFiles sinkTask : staged) {
@@ -181,7 +190,8 @@ final class SnapshotCommitter {
     }
   }
 
-  private void appendFiles(TableProgress expected, TableProgress next, List<StagedFiles> staged)
+  private void appendFiles(
+      TableProgress expected, TableProgress next, List<StagedFiles> staged, WriterCheck writerCheck)
       throws SinkException, IOException {
     // Iceberg polls for the tasks of a thread pool, with a sleep of 10 ms for each step.
     ExecutorService sameThread = MoreExecutors.newDirectExecutorService();
@@ -213,6 +223,7 @@ final class SnapshotCommitter {
       TableMetadata.Builder commit =
           CommitClock.startCommit(base)
               .setBranchSnapshot(dated, SnapshotRef.MAIN_BRANCH)
+              .setProperties(writerCheck.checkCommit(base))
               .setProperties(Map.of(keys.progress(), marker));
       if (retention != null) {
         cleaner.recordCommit(base, commit, retention);

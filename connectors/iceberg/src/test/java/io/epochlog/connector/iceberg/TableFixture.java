@@ -72,6 +72,10 @@ final class TableFixture implements AutoCloseable {
     return catalog;
   }
 
+  ConnectorOptions getOptions() {
+    return options;
+  }
+
   SinkId getSinkId() {
     return sinkId;
   }
@@ -94,6 +98,12 @@ final class TableFixture implements AutoCloseable {
     for (int index = 0; index <= TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT; index++) {
       table.updateProperties().set("filler", UUID.randomUUID().toString()).commit();
     }
+  }
+
+  /** Returns the check of a claim below feature level 0.4. */
+  WriterCheck createWriterCheck() {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(0, 4));
+    return new WriterCheck(IcebergOptions.parse(options), claim, new PropertyKeys(sinkId));
   }
 
   Sink createSink(Schema schema) {

@@ -225,11 +225,12 @@ class TableHistoryTest {
             () -> {});
     TableProgress expected = committer.readProgress();
     TableProgress next = new TableProgress(new Epoch(9), 4);
-    assertThatThrownBy(() -> committer.commitFiles(expected, next, List.of()))
+    assertThatThrownBy(
+            () -> committer.commitFiles(expected, next, List.of(), fixture.createWriterCheck()))
         .hasMessageContaining("has 3 snapshots, and this worker's heap allows 3; expire snapshots");
 
     runSteps("expire");
-    committer.commitFiles(expected, next, List.of());
+    committer.commitFiles(expected, next, List.of(), fixture.createWriterCheck());
 
     assertThat(committer.readProgress()).isEqualTo(next);
   }
@@ -249,7 +250,12 @@ class TableHistoryTest {
 
     assertThat(limit.recordCount(smallTable, 2)).isEmpty();
     assertThatThrownBy(
-            () -> committer.commitFiles(expected, new TableProgress(new Epoch(9), 4), List.of()))
+            () ->
+                committer.commitFiles(
+                    expected,
+                    new TableProgress(new Epoch(9), 4),
+                    List.of(),
+                    fixture.createWriterCheck()))
         .hasMessageContaining("allows 5, of which other sinks hold 2");
     assertThat(limit.recordCount(smallTable, 3)).isPresent();
   }

@@ -130,7 +130,12 @@ class WriterMemoryTest {
 
       ExpectedFailure.assertFailsWith(
           "this worker's heap allows 128",
-          () -> committer.commitFiles(expected, new TableProgress(new Epoch(9), 2), List.of()));
+          () ->
+              committer.commitFiles(
+                  expected,
+                  new TableProgress(new Epoch(9), 2),
+                  List.of(),
+                  fixture.createWriterCheck()));
     }
   }
 

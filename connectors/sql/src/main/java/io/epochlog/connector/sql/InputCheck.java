@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.id.SinkId;
@@ -15,7 +16,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Compares a sink's input and shards with those of the other writers of its table. */
 final class InputCheck {
@@ -32,22 +32,6 @@ final class InputCheck {
     this.context = claim.ownershipContext().orElseThrow();
     this.job = job;
     this.isTableEmpty = isTableEmpty;
-  }
-
-  /** Creates a stop that {@code sink adopt} ends. */
-  static SinkException createStop(SinkClaim claim, String reason, String flags) {
-    String command =
-        claim
-            .ownershipContext()
-            .map(
-                context ->
-                    "epochlog sink adopt %s %s"
-                        .formatted(context.job().getName(), context.sink().getName()))
-            .orElse("epochlog cluster finalize-upgrade; epochlog sink adopt JOB SINK");
-    return new SinkException(
-        SinkException.Kind.REJECTED,
-        "%s. To continue, run: %s %s".formatted(reason, command, flags),
-        null);
   }
 
   /**
@@ -89,9 +73,7 @@ final class InputCheck {
   /** Is {@link #checkNewWriter} for the input that the job has gained since {@code accepted}. */
   List<TableWriter> checkAddedInput(List<TableWriter> writers, JobRecord accepted)
       throws SQLException, SinkException {
-    Set<String> acceptedIds = Set.copyOf(SharingRules.listSplitIds(accepted));
-    List<String> addedIds =
-        SharingRules.listSplitIds(job).stream().filter(id -> !acceptedIds.contains(id)).toList();
+    List<String> addedIds = OwnershipChecks.listAddedSplitIds(accepted, job);
     List<TableWriter> displaced = new ArrayList<>();
     for (TableWriter writer : writers) {
       if (writer.belongsTo(claim.logId()) || (writer.hasEnded() && !mayHaveRows(writer))) {
@@ -114,7 +96,7 @@ final class InputCheck {
     if (mayHaveRows(writer)
         || writer.state() != TableWriter.State.UNKNOWN
         || !writer.progressTable().isWritable()) {
-      throw createStop(
+      throw OwnershipChecks.createStop(
           claim,
           conflict,
           conflict.contains(SharingRules.ROWS_MOVED_OPTION)
@@ -209,7 +191,7 @@ final class InputCheck {
   }
 
   private String describeReplay(TableWriter writer, String input) {
-    return "job %s would replay %s into table %s, which %s fills or has filled from that input. Choose other input or another table, unless the table does not have those rows or is to get them again"
-        .formatted(job.getSpec().getName(), input, location.table(), writer.describeSink());
+    return OwnershipChecks.describeReplay(
+        job, input, location.table().toString(), writer.describeSink());
   }
 }

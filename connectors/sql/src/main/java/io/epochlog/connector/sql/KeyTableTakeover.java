@@ -4,6 +4,7 @@ import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.KeyVersions;
 import java.sql.SQLException;
@@ -421,7 +422,7 @@ final class KeyTableTakeover {
           ". Until the upgrade is finalized, a key table can be chosen by renaming it to "
               + getChosenName();
     }
-    throw InputCheck.createStop(
+    throw OwnershipChecks.createStop(
         claim,
         problem,
         "--forget-deleted-keys if the table was or is to be loaded again, or --key-table %s if the deletes in that key table apply"

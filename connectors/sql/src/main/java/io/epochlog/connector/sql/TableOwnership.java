@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.id.LogId;
@@ -118,7 +119,9 @@ final class TableOwnership {
             .getPart(claim.shardIndex(), options.shardCount())
             .start();
     Optional<JobRecord> job =
-        claim.vnodes().start() == firstVnode ? Optional.of(fetchJob()) : Optional.empty();
+        claim.vnodes().start() == firstVnode
+            ? Optional.of(OwnershipChecks.fetchJob(claim))
+            : Optional.empty();
     beginTransaction();
     List<WriterRows.Row> ownRows = readOwnRows();
     if (ownRows.isEmpty() || ownRows.getFirst().isFenced()) {
@@ -138,7 +141,8 @@ final class TableOwnership {
     if (!confirmed.build().equals(own.record())) {
       rows.writeRecord(own.index(), confirmed.build());
     }
-    if (job.isPresent() && computeDigest(job.get()) == own.record().getInputDigest()) {
+    if (job.isPresent()
+        && OwnershipChecks.computeDigest(job.get()) == own.record().getInputDigest()) {
       rows.writeInput(claim.sinkId(), job.get());
     }
     connection.setAutoCommit(true);
@@ -180,7 +184,7 @@ final class TableOwnership {
       return false;
     }
     if (ownRows.getFirst().isFenced()) {
-      throw InputCheck.createStop(
+      throw OwnershipChecks.createStop(
           claim,
           "another sink has taken over table %s, which had no row of this sink, or its key table. It may write the same input or delete the same keys, so remove one of the two sinks"
               .formatted(location.table()),
@@ -195,7 +199,8 @@ final class TableOwnership {
         && record.getProgressTableIdsList().equals(location.listTableIds(location.progressTable()))
         && (record.getInputDigest()
                 == OwnershipContext.computeInputDigest(context.job(), context.splitCount())
-            || record.getInputDigest() == computeDigest(fetchJob()));
+            || record.getInputDigest()
+                == OwnershipChecks.computeDigest(OwnershipChecks.fetchJob(claim)));
   }
 
   /** Returns false if another reader or sink has changed the facts in the meantime. */
@@ -204,7 +209,9 @@ final class TableOwnership {
       throws SQLException, SinkException {
     KnownSinks knownSinks = fetchKnownSinks();
     Optional<JobRecord> job =
-        claim.ownershipContext().isEmpty() ? Optional.empty() : Optional.of(fetchJob());
+        claim.ownershipContext().isEmpty()
+            ? Optional.empty()
+            : Optional.of(OwnershipChecks.fetchJob(claim));
     TableWriters writers = new TableWriters(location, knownSinks);
     Facts facts = readFacts(writers);
     KeyTableTakeover takeover =
@@ -297,7 +304,7 @@ final class TableOwnership {
     Optional<String> unrecorded =
         mayFindOwnRows ? Optional.empty() : writers.findUnrecordedRows(options);
     if (unrecorded.isPresent()) {
-      throw InputCheck.createStop(
+      throw OwnershipChecks.createStop(
           claim,
           "table %s %s, so this sink might write its rows again. Choose another table, unless this one lacks the job's input or is to get it again"
               .formatted(location.table(), unrecorded.get()),
@@ -347,7 +354,7 @@ final class TableOwnership {
         .addAllProgressTableIds(location.listTableIds(location.progressTable()))
         .setVnodeColumnPresent(location.hasVnodeColumn())
         .setClaimed(location.hasProgress(claim))
-        .setInputDigest(computeDigest(job))
+        .setInputDigest(OwnershipChecks.computeDigest(job))
         // A reader with an outdated assignment must not make an applied statement pending again.
         .setAdoption(
             allowsReplay(ownRows) || findKeyTableChoice(ownRows).isPresent()
@@ -459,32 +466,5 @@ final class TableOwnership {
     return claim.ownershipContext().isPresent()
         ? KnownSinks.fromCatalog(claim.ownershipContext().get().catalog().listJobs(), options)
         : KnownSinks.fromClaim(claim, options);
-  }
-
-  private JobRecord fetchJob() throws SinkException {
-    return claim
-        .ownershipContext()
-        .orElseThrow()
-        .catalog()
-        .findJob(claim.logId().toString())
-        .filter(
-            job ->
-                job.getTargetsList().stream()
-                    .anyMatch(
-                        target ->
-                            !target.hasLastEpoch()
-                                && target.getSinkId().equals(claim.sinkId().toString())
-                                && target
-                                    .getSpec()
-                                    .getConnector()
-                                    .equals(claim.ownershipContext().get().sink().getConnector())))
-        .orElseThrow(
-            () ->
-                new SinkException(
-                    SinkException.Kind.FENCED, "the sink has been updated or removed", null));
-  }
-
-  private static long computeDigest(JobRecord job) {
-    return OwnershipContext.computeInputDigest(job.getSpec(), job.getSplitsCount());
   }
 }
