@@ -145,6 +145,41 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
   }
 
   @Test
+  void stopsAtCommitsOfAnUnrecordedSinkToARecordedTable() throws Exception {
+    FakeJob first = submitJob(catalog, "a");
+    commitRow(first, 1, 1);
+    openDriver(VERSIONED_SCHEMA, Map.of()).addRow(0, 2, 1, "").commitRows();
+    first.addSplit("d");
+    claimTable(first);
+    FakeJob second = submitJob(catalog, "b");
+
+    assertStops(second).contains("unrecorded sinks", "--allow-replay");
+    second.allowReplay();
+    commitRow(second, 3, 1);
+    commitRow(submitJob(catalog, "c"), 4, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void ignoresCommitsOfAnUnrecordedSinkThatPrecedeTheFirstRow() throws Exception {
+    openDriver(VERSIONED_SCHEMA, Map.of()).addRow(0, 1, 1, "").commitRows();
+
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(createOptions("later")), 1, 1);
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(createOptions("later")), 2, 1);
+
+    assertThat(queryText("SELECT id FROM later ORDER BY id")).containsExactly("1", "2");
+  }
+
+  @Test
+  void writesNoRowTwiceIfAnUnrecordedSinkStartsLater() throws Exception {
+    commitRow(submitJob(catalog, "a"), 1, 1);
+    openDriver(VERSIONED_SCHEMA, Map.of()).addRow(0, 1, 1, "").commitRows();
+
+    ExpectedFailure.assertFailsWith("[1L, 1L]", () -> assertThat(readIds()).containsExactly(1L));
+  }
+
+  @Test
   void recordsTheSinksOfAnEarlierReleaseWithoutAStop() throws Exception {
     FakeJob dropped = submitJob(catalog, "a");
     commitRow(dropped, 1, 1);

@@ -437,6 +437,36 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     assertThat(readIds()).containsExactly(1L, 2L);
   }
 
+  @Test
+  void stopsAtInputThatOnlyAnUnreadableProgressTableRecords() throws Exception {
+    FakeJob replaying = submitBesideUnreadableProgress("events");
+
+    ExpectedFailure.assertFailsWith("to raise a throwable", () -> assertStops(replaying));
+  }
+
+  @Test
+  void sharesATableBesideTheUnreadableProgressOfAnotherTable() throws Exception {
+    commitRow(submitBesideUnreadableProgress("unrelated"), 2, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  /**
+   * Submits a second job whose input another cluster and role has written to {@code otherTable}.
+   */
+  private FakeJob submitBesideUnreadableProgress(String otherTable) throws Exception {
+    String role = "writer_beside_" + otherTable;
+    executeSql(
+        "CREATE ROLE %1$s LOGIN PASSWORD $p$%2$s$p$; GRANT ALL ON SCHEMA public TO %1$s"
+            .formatted(role, System.getenv("PATH")));
+    ConnectorOptions own =
+        createOptions("events").withOption("user", role).withOption("password_env", "PATH");
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(own), 1, 1);
+    ConnectorOptions other = createOptions(otherTable).withOption("progress_table", "unreadable");
+    commitRow(new FakeCatalog().submitJob(VERSIONED_SCHEMA, "b").addSink(other), 2, 1);
+    return catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(own);
+  }
+
   /** Like a dump and restore, it gives each table a new OID, and all of its rows one xmin. */
   private void recreateTables(String... tables) throws Exception {
     for (String table : tables) {

@@ -13,18 +13,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The sinks that have written any table of one store, read from all of its progress tables. */
 final class StoreWriters {
-  private record Progress(String sinkId, boolean hasCommitted, boolean isFenced) {}
+  private record Progress(
+      String sinkId, boolean hasCommitted, boolean isFenced, long sequenceSum) {}
 
   private final TargetLocation location;
   private final KnownSinks knownSinks;
   private final List<TableWriter> writers = new ArrayList<>();
   private final List<String> tableIds;
-  private final Set<String> unknownSinkIds = new TreeSet<>();
+  private final Map<String, Long> unknownSequenceSums = new TreeMap<>();
   private Optional<TableName> unreadableTable = Optional.empty();
 
   StoreWriters(TargetLocation location, KnownSinks knownSinks) throws SQLException {
@@ -53,9 +54,9 @@ final class StoreWriters {
     return !Collections.disjoint(record.getTableIdsList(), tableIds);
   }
 
-  /** Returns the sinks with commits beside the table, of which no record or catalog knows. */
-  Set<String> getUnknownSinkIds() {
-    return unknownSinkIds;
+  /** Returns the sequence sum of each sink beside the table that no record or catalog knows. */
+  Map<String, Long> getUnknownSequenceSums() {
+    return unknownSequenceSums;
   }
 
   /** Returns a progress table beside the table that the role may not read. */
@@ -93,7 +94,7 @@ final class StoreWriters {
       if (progress.hasCommitted()
           && location.isAdjacent(table.name())
           && !knownSinks.containsSink(progress.sinkId())) {
-        unknownSinkIds.add(progress.sinkId());
+        unknownSequenceSums.merge(progress.sinkId(), progress.sequenceSum(), Long::sum);
       }
     }
   }
@@ -176,13 +177,14 @@ final class StoreWriters {
         Maps.uniqueIndex(
             Statements.queryRows(
                 location.connection(),
-                "SELECT sink_id, max(commit_count), min(generation) FROM %s WHERE end_vnode > start_vnode GROUP BY sink_id"
+                "SELECT sink_id, max(commit_count), min(generation), sum(sequence_sum) FROM %s WHERE end_vnode > start_vnode GROUP BY sink_id"
                     .formatted(table),
                 row ->
                     new Progress(
                         row.getString(1),
                         row.getLong(2) > 0,
-                        row.getLong(3) >= ProgressFence.FENCED_GENERATION)),
+                        row.getLong(3) >= ProgressFence.FENCED_GENERATION,
+                        row.getLong(4))),
             Progress::sinkId));
   }
 }

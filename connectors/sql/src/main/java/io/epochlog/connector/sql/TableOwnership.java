@@ -268,6 +268,18 @@ final class TableOwnership {
       WriterRecord.Builder record = createRecord(job.get(), ownRows, decision);
       record.setStartedEmpty(
           facts.isTableEmpty() || (hasStartedEmpty() && isSameTable(ownRows.getFirst().record())));
+      boolean hasPassedRowCheck =
+          ownRows.isEmpty()
+              && !facts.hasOwnProgress()
+              && !wasAccepted
+              && claim.predecessors().stream().noneMatch(former -> former.kind().isReplaced())
+              && writers.getWriters().isEmpty();
+      if (facts.isTableEmpty() || allowsReplay(ownRows) || hasPassedRowCheck) {
+        record.putAllUnrecordedSequenceSums(writers.getUnknownSequenceSums());
+      } else if (!ownRows.isEmpty()) {
+        record.putAllUnrecordedSequenceSums(
+            ownRows.getFirst().record().getUnrecordedSequenceSumsMap());
+      }
       addLineage(record, writers, facts.isTableEmpty() ? fenced : Set.of());
       rows.writeInput(claim.sinkId(), job.get());
       rows.writeRecord(selectIndex(ownRows), record.build());

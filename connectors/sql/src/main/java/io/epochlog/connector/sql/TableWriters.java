@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -173,10 +174,28 @@ final class TableWriters {
     Set<String> unresolvedIds = new TreeSet<>(newest.record().getEarlierSinkIdsList());
     store.getWriters().forEach(writer -> unresolvedIds.remove(writer.record().getSinkId()));
     return unresolvedIds.isEmpty()
-        ? Optional.empty()
+        ? findUnrecordedCommits()
         : Optional.of(
             "has rows of the sinks %s, whose records are missing or unreadable"
                 .formatted(unresolvedIds));
+  }
+
+  /** Returns the value of {@code unrecorded_sequence_sums} that accepts all present commits. */
+  Map<String, Long> getUnknownSequenceSums() {
+    return store.getUnknownSequenceSums();
+  }
+
+  /** Progress without a record does not name its table, so any later commit may be to this one. */
+  private Optional<String> findUnrecordedCommits() {
+    Map<String, Long> sequenceSums = new TreeMap<>(store.getUnknownSequenceSums());
+    for (TableWriter match : matches) {
+      match.record().getUnrecordedSequenceSumsMap().forEach(sequenceSums::remove);
+    }
+    return sequenceSums.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "may have rows of the unrecorded sinks %s, whose progress beside it is from a cluster below feature level 0.4"
+                .formatted(sequenceSums.keySet()));
   }
 
   private Optional<String> findRowsWithoutWriter() throws SQLException {
@@ -190,10 +209,10 @@ final class TableWriters {
           ? Optional.of("has values in _vnode, and no record of their sink" + privilegeNote)
           : Optional.empty();
     }
-    if (!store.getUnknownSinkIds().isEmpty()) {
+    if (!store.getUnknownSequenceSums().isEmpty()) {
       return Optional.of(
           "has rows, and the progress beside it shows commits of the unrecorded sinks "
-              + store.getUnknownSinkIds());
+              + store.getUnknownSequenceSums().keySet());
     }
     return location.hasVnodeColumn() && !privilegeNote.isEmpty()
         ? Optional.of("has rows and the column _vnode, and no record of their sink" + privilegeNote)
