@@ -34,7 +34,7 @@ None of these was timed. They were compared by the cases that they break.
 | Same input in another cluster, and no row | Stop the new sink | Loading a dropped table from a new cluster would stop, because no cluster knows that the other has ended. |
 | | Fence the other sink | Chosen. Exactly one of them writes. |
 
-The command line's guard stays, although the plan was to delete most of it: Iceberg and plug-ins have no records, and a refusal is more
+The command line's guard stays, although the plan was to delete most of it: plug-ins have no records, and a refusal is more
 useful than a stop. Both apply `SharingRules`. `KnownSinks` derives records from the catalog for the sinks of earlier releases.
 
 ## Shards
@@ -47,8 +47,8 @@ useful than a stop. Both apply `SharingRules`. `KnownSinks` derives records from
 ## Discarded sinks
 
 A commit could arrive after `--discard-undelivered` had succeeded with a warning. Refusing whenever the command cannot fence would stop two
-ordinary cases: a server that is down, and a command line without the sink's password. The first is accepted if the command's connection is refused and no
-sink task is connected. A closed proxy before a running server gives the same answers, and is not told apart. For the second, the command pauses the sink, and each
+ordinary cases: a server that is down, and a command line without the sink's password. The first version accepted a refused connection or a missing database
+as proof, but a closed proxy before a running server gives the same answers. Now, in both cases, the command pauses the sink, and each
 sink task reports whether every commit since its claim was answered. A task for workers that outlives its job was not built.
 
 ## Wrong guesses
@@ -56,6 +56,23 @@ sink task reports whether every commit since its claim was answered. A task for 
 - SQLite's table ids were expected after the claim, but only `identifyStore` creates them. The records had none, and three tests of renamed or swapped tables failed.
 - The first version ignored another job's key table if the job's own removed sink was newer. An existing test showed that both can have deletes.
 
-## Open
+## Iceberg
 
-An Iceberg table has no record. Its properties are copied into every metadata file, so a job's splits would need a file of their own. That was not attempted.
+| Option | Result |
+|---|---|
+| A file for the input | Not built: the removal of orphan files would delete it. A compressed property is copied into every metadata file instead. Its cost with many splits was not measured. |
+| A commit of properties before the first rows | Not built: a REST catalog compares only the head, so two such commits both succeed. |
+| The record in the commit of the first snapshot | Chosen. The check of the base is atomic with the rows, and the loser of a race needs no fence (`WriterCheckTest`). |
+
+## Unrecorded and unreadable writers
+
+Progress of a cluster below level 0.4 does not name its table. A stop at any such progress would last for ever, also for a cluster that is gone.
+So a record stores each unrecorded sink's sequence sum from when the table was empty, checked or adopted, and a new sink stops only if a sum has changed.
+That also stops it if those commits went to another table of the schema, or if the table's only records are from upgraded sinks.
+
+Two cases stay open, each with an expected failure:
+
+- The sink below level 0.4 starts later. It may run release 0.3.0, which reads no record, and it has no progress row yet that could be fenced.
+- The other progress table is unreadable. A stop at every unreadable progress table in the schema was built. It stopped the replay, but it also stopped
+  every further job of a role that only shares the schema (`sharesATableBesideTheUnreadableProgressOfAnotherTable` failed), so it was removed.
+  Privileges do not tell the two apart either: a superuser has all of them, and a grant can be revoked after the rows were written.
