@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.assertj.core.api.AbstractStringAssert;
 import org.junit.jupiter.api.Test;
@@ -60,21 +61,38 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
 
   @Test
   void admitsOneOfConcurrentClustersWithTheSameInput() throws Exception {
-    List<Callable<Boolean>> loads = new ArrayList<>();
+    List<Callable<String>> loads = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       FakeJob job = submitJob(new FakeCatalog(), "a");
-      loads.add(
-          () -> {
-            commitRow(job, 1, 1);
-            return true;
-          });
+      loads.add(() -> commitRowOrStop(job));
     }
 
+    List<String> outcomes = new ArrayList<>();
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      executor.invokeAll(loads);
+      for (Future<String> outcome : executor.invokeAll(loads)) {
+        outcomes.add(outcome.get());
+      }
     }
 
-    assertThat(readIds()).containsExactly(1L);
+    assertThat(readIds()).as("ids after %s", outcomes).containsExactly(1L);
+  }
+
+  /** Repeats a retryable failure as a worker does, and describes the outcome. */
+  private String commitRowOrStop(FakeJob job) throws Exception {
+    for (int attempt = 1; ; attempt++) {
+      try (SinkDriver driver = job.createDriver(0)) {
+        driver.claimVnodes();
+        // A takeover can end the session after its commit, and before the reply.
+        if (driver.getCommittedRowCount() == 0) {
+          driver.addRow(0, 1, 1, "").commitRows();
+        }
+        return "committed";
+      } catch (SinkException e) {
+        if (e.getKind() != SinkException.Kind.RETRYABLE || attempt == 20) {
+          return e.getKind() + ": " + e.getMessage();
+        }
+      }
+    }
   }
 
   @ParameterizedTest

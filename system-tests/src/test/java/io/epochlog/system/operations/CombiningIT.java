@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The backlog of mode increment reaches PostgreSQL as one change for each key. */
+@Tag("wall-clock")
 class CombiningIT extends WarehouseFixture {
   private static final int KEY_COUNT = 50;
   private static final String JOB =
