@@ -55,6 +55,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
 - [A restore checks whether a prepared successor was stored](decisions/restore-of-a-predecessor.md)
 - [Retention and rewind](decisions/retention-and-rewind.md)
+- [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
 - [Simulator](decisions/simulator.md)
 - [A slow replica](decisions/slow-replica.md)
@@ -264,6 +265,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 ## bugs/kafka
 
 - [`accept_loss` moved a pending order barrier](bugs/kafka/accept-loss-moves-barrier.md)
+- [Dead letters stalled after a broker's crash, and under a quota](bugs/kafka/dead-letters-stall.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
 - [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
 - [A growth misordered tombstones for a sink with `version_column`](bugs/kafka/growth-version-tombstone.md)
@@ -290,6 +292,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The watch after a partitioner mismatch missed keys that were written early](bugs/kafka/kafka-watch-lookback.md)
 - [The watch after a partitioner mismatch guessed where key order began](bugs/kafka/kafka-watch-start-by-timestamp.md)
 - [Moved rows and second file jobs put keys into two shards](bugs/kafka/key-in-two-shards.md)
+- [Moved keys were not listed when the sinks took over the check](bugs/kafka/moved-keys-between-two-checks.md)
 - [A Kafka quota counted as an outage](bugs/kafka/quota-counts-as-outage.md)
 - [An added column bypassed the check for moved keys](bugs/kafka/rejected-records-escape-key-check.md)
 - [A late sink got rows that were not saved under its requirements](bugs/kafka/sink-add-after-growth.md)
@@ -337,6 +340,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Retention counted from a commit that the store had lost](bugs/retention/retention-counts-from-a-lost-commit.md)
 - [A rewind of a plug-in sink overwrote moved keys](bugs/retention/rewind-across-order-barrier.md)
 - [`--trust-target` and `--accept-gap` stayed armed for a shard that was down](bugs/retention/rewind-flags-cover-other-shard.md)
+- [A rewind kept a long retention on full disks](bugs/retention/rewind-pins-a-long-retention.md)
 - [A second restore of one backup repeated the generations of the first](bugs/retention/second-restore-repeats-generations.md)
 - [Short disks released the default retention](bugs/retention/short-disks-release-default-retention.md)
 - [Draining a live third zone released a long retention](bugs/retention/zone-drain-releases-retention.md)
@@ -382,6 +386,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Second jobs passed the layout check and stored keys in two shards](bugs/sql/second-job-shard-layout.md)
 - [The runbook's copy of the key table failed at a second change of shards](bugs/sql/second-reshard-key-table.md)
 - [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
+- [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
 - [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)
 - [SQLite took an equal float version for an older one](bugs/sql/sqlite-float-versions.md)
 - [A replacement missed its predecessor's progress, or trusted an outdated one](bugs/sql/successor-misreads-progress.md)
@@ -389,6 +394,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Errors named no column or constraint unless the server spoke English](bugs/sql/translated-errors.md)
 - [Two sinks of one job wrote one table through the search path](bugs/sql/two-sinks-share-a-search-path.md)
 - [Two standbys were promoted to one timeline, and the wrong one got the rows](bugs/sql/two-standbys-share-a-timeline.md)
+- [A job without a check in its sink stopped another job on the same table](bugs/sql/unchecked-job-stops-checking-sink.md)
 - [The order of arrival chose which of two valid rows became a dead letter](bugs/sql/unordered-rows-become-dead-letters.md)
 - [Nodes started with keys that no handshake could use](bugs/sql/unusable-key-types.md)
 - [After an upgrade, rows appended to a finished file were never read](bugs/sql/upgrade-skips-appended-rows.md)

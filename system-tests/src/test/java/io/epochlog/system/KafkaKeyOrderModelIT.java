@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.utils.Utils;
@@ -196,10 +195,9 @@ class KafkaKeyOrderModelIT {
 
     // Only the listed keys are reloaded, so every other key must be right already.
     List<ProducerRecord<String, String>> reload =
-        Pattern.compile("\"id\": ?\"?(\\d+)")
-            .matcher(cluster.runCommand("sink", "moved-keys", JOB, SINK))
-            .results()
-            .map(match -> createChange(Long.parseLong(match.group(1)), /* isDelete= */ false))
+        KafkaOperationsModelIT.parseIds(cluster.runCommand("sink", "moved-keys", JOB, SINK))
+            .stream()
+            .map(id -> createChange(id, /* isDelete= */ false))
             .toList();
     assertThat(reload).hasSizeBetween(1, KEY_COUNT - 1);
     topic.sendRecords(reload);

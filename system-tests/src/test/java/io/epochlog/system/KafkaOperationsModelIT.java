@@ -23,6 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +58,6 @@ class KafkaOperationsModelIT {
   private record Table(String name, String options, Map<Long, Long> expectedVersions) {}
 
   @AutoClose private static KafkaCluster kafka;
-  @AutoClose private static PostgresServer postgres;
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
@@ -63,9 +65,11 @@ class KafkaOperationsModelIT {
   private final Map<String, Table> tablesBySinkName = new LinkedHashMap<>();
   private final Map<Long, Long> versions = new HashMap<>();
   private final Map<String, String> sourceOptions = new LinkedHashMap<>();
+  @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
   @AutoClose private final KafkaTopic topic = new KafkaTopic(kafka, 2);
   private Random random = new Random(0);
   private boolean hasTombstones;
+  private boolean savesRowsBeforeIncrease;
   private int partitionCount = 2;
   private int sinkCount;
   private long rowCount;
@@ -75,8 +79,7 @@ class KafkaOperationsModelIT {
   KafkaOperationsModelIT() throws Exception {}
 
   @BeforeAll
-  static void startServers() throws IOException {
-    postgres = PostgresServer.startNew();
+  static void startBroker() throws IOException {
     kafka =
         KafkaCluster.startNew(
             Path.of(System.getProperty("java.io.tmpdir")),
@@ -85,8 +88,17 @@ class KafkaOperationsModelIT {
 
   /** The first sink is versioned, so the job starts with key order only if it has tombstones. */
   @ParameterizedTest
-  @CsvSource({"1, false", "2, true", "4, true"})
-  void everyTableEqualsTheModel(long seed, boolean deletesKeys) throws Exception {
+  @CsvSource({
+    "1, false, false",
+    "2, true, false",
+    "4, true, false",
+    "1, false, true",
+    "2, true, true",
+    "4, true, true"
+  })
+  void everyTableEqualsTheModel(long seed, boolean deletesKeys, boolean catchesUp)
+      throws Exception {
+    savesRowsBeforeIncrease = catchesUp;
     random = new Random(seed);
     hasTombstones = deletesKeys;
     sourceOptions.put("tombstones", deletesKeys ? "delete" : "error");
@@ -118,28 +130,32 @@ class KafkaOperationsModelIT {
     List<ProducerRecord<String, String>> records = new ArrayList<>();
     for (int index = 0; index < KEY_COUNT; index++) {
       long id = random.nextInt(KEY_COUNT);
-      long version = ++rowCount;
-      boolean isDelete = hasTombstones && random.nextInt(4) == 0;
-      int partition = (int) (id % partitionCount);
-      firstPartitionEnd += partition == 0 ? 1 : 0;
-      records.add(
-          new ProducerRecord<>(
-              topic.getName(),
-              partition,
-              startMillis + version,
-              Long.toString(id),
-              isDelete ? null : "{\"id\": %d, \"v\": %d}".formatted(id, version)));
-      versions.compute(id, (_, _) -> isDelete ? null : version);
-      for (Table table : tablesBySinkName.values()) {
-        table.expectedVersions().compute(id, (_, _) -> isDelete ? null : version);
-      }
+      records.add(createChange(id, hasTombstones && random.nextInt(4) == 0));
     }
     topic.sendRecords(records);
   }
 
-  /** {@link KafkaKeyOrderModelIT} covers the stop of a job that is behind. */
+  /** Returns the record of a change, and applies it to the model. */
+  private ProducerRecord<String, String> createChange(long id, boolean isDelete) {
+    long version = ++rowCount;
+    int partition = (int) (id % partitionCount);
+    firstPartitionEnd += partition == 0 ? 1 : 0;
+    versions.compute(id, (_, _) -> isDelete ? null : version);
+    for (Table table : tablesBySinkName.values()) {
+      table.expectedVersions().compute(id, (_, _) -> isDelete ? null : version);
+    }
+    return new ProducerRecord<>(
+        topic.getName(),
+        partition,
+        startMillis + version,
+        Long.toString(id),
+        isDelete ? null : "{\"id\": %d, \"v\": %d}".formatted(id, version));
+  }
+
   private void addPartitions() throws Exception {
-    waitUntilSaved();
+    if (savesRowsBeforeIncrease) {
+      waitUntilSaved();
+    }
     partitionCount += 1 + random.nextInt(2);
     topic.addPartitions(partitionCount);
   }
@@ -239,10 +255,13 @@ class KafkaOperationsModelIT {
       cluster.runCommand("sink", "resume", JOB, pausedSinkName);
       pausedSinkName = null;
     }
+    Set<Long> movedIds = new TreeSet<>();
     for (Map.Entry<String, Table> entry : tablesBySinkName.entrySet()) {
       String name = entry.getKey();
       String errors = cluster.tryCommand("sink", "wait", JOB, name, "--timeout", "2m").errors();
-      if (!errors.isEmpty()) {
+      if (!savesRowsBeforeIncrease && errors.contains("sink accept-order")) {
+        movedIds.addAll(parseIds(cluster.runCommand("sink", "accept-order", JOB, name)));
+      } else if (!errors.isEmpty()) {
         // A key has returned to a former vnode, where its tombstone takes an outdated version.
         assertThat(errors).contains(BY_POSITION);
         Table table = entry.getValue();
@@ -253,6 +272,14 @@ class KafkaOperationsModelIT {
             .atMost(Duration.ofMinutes(2))
             .until(() -> getSink(name).getBacklogRows() == 0);
       }
+    }
+    if (!movedIds.isEmpty()) {
+      topic.sendRecords(
+          movedIds.stream().map(id -> createChange(id, !versions.containsKey(id))).toList());
+      checkTables();
+      return;
+    }
+    for (Map.Entry<String, Table> entry : tablesBySinkName.entrySet()) {
       assertThat(queryVersions(postgres, entry.getValue().name()))
           .as(entry.getKey())
           .isEqualTo(entry.getValue().expectedVersions());
@@ -264,6 +291,15 @@ class KafkaOperationsModelIT {
         .filter(sink -> sink.getName().equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Parses the output of {@code sink accept-order} or {@code sink moved-keys}. */
+  static List<Long> parseIds(String output) {
+    return Pattern.compile("\"id\": ?\"?(\\d+)")
+        .matcher(output)
+        .results()
+        .map(match -> Long.parseLong(match.group(1)))
+        .toList();
   }
 
   static Map<Long, Long> queryVersions(PostgresServer server, String tableName)
@@ -279,7 +315,7 @@ class KafkaOperationsModelIT {
     return stored;
   }
 
-  private static String formatSink(String name, Table table) {
+  private String formatSink(String name, Table table) {
     return "{name: %s, type: postgres, url: \"%s\", user: postgres, table: %s, mode: upsert%s}"
         .formatted(name, postgres.getUrl(), table.name(), table.options());
   }

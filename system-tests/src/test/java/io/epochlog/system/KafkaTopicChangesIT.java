@@ -70,6 +70,7 @@ class KafkaTopicChangesIT {
         assertThat(stopped.getSavedRows()).isLessThanOrEqualTo(KEY_COUNT);
       }
       assertThat(tryAddSink("versioned", UPSERT)).contains("grown from 2 to 3");
+      cluster.runCommand("job", "submit", writeJob("later", topic, "", UPSERT));
       cluster.runCommand("sink", "resume", "paused_sink", "paused_sink");
       for (String name : List.of("paused_sink", "paused_job")) {
         cluster.runCommand("job", "update", writeJob(name, topic, ", partitions: 3", UPSERT));
@@ -90,7 +91,33 @@ class KafkaTopicChangesIT {
       cluster.runCommand("sink", "add", "paused_sink", sinkFile.toString(), "--from", "retained");
       cluster.runCommand("sink", "wait", "paused_sink", "late", "--timeout", "2m");
       assertThat(queryLongs("SELECT v FROM late")).hasSize(KEY_COUNT).containsOnly(2L);
+      // A pause takes effect after the command, so that job may have caught up before the increase.
+      assertOnlyListedKeysAreStale("paused_job", /* minListedCount= */ 0);
+      assertOnlyListedKeysAreStale("later", /* minListedCount= */ 1);
     }
+  }
+
+  /** Accepts the log's order if the sink of the job {@code name} stops, which lists moved keys. */
+  private void assertOnlyListedKeysAreStale(String name, int minListedCount) throws SQLException {
+    Predicate<JobStatus> isStopped =
+        job -> job.getSinks(0).getLastError().contains("sink accept-order");
+    JobStatus status =
+        waitForJob(
+            name,
+            job ->
+                job.getSavedRows() == 2 * KEY_COUNT
+                    && (isStopped.test(job)
+                        || job.getSinks(0).getCommittedRows() == 2 * KEY_COUNT));
+
+    List<Long> movedIds =
+        isStopped.test(status)
+            ? KafkaOperationsModelIT.parseIds(
+                cluster.runCommand("sink", "accept-order", name, name))
+            : List.of();
+
+    assertThat(movedIds).hasSizeBetween(minListedCount, KEY_COUNT - 1);
+    assertThat(queryLongs("SELECT id FROM " + name)).hasSize(KEY_COUNT);
+    assertThat(queryLongs("SELECT id FROM " + name + " WHERE v <> 2")).isSubsetOf(movedIds);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RewindSinkRequest;
@@ -70,6 +71,10 @@ public final class SinksStopOnlyForALoss extends Invariant {
 
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
+    if (!response.hasError() && reportsAllCommittedRows(request.getPollCommitTask())) {
+      // That read must end the stop, whether or not the leader replicates a claim for it.
+      stopGenerationsBySinkId.remove(request.getPollCommitTask().getSinkTask().getSinkId());
+    }
     for (int index = 0; index < response.getReportSinkTasks().getSinkTasksCount(); index++) {
       SinkTaskId sinkTask = request.getReportSinkTasks().getSinkTasks(index).getSinkTask();
       checkStop(
@@ -131,6 +136,14 @@ public final class SinksStopOnlyForALoss extends Invariant {
     } else {
       stopGenerationsBySinkId.remove(claim.getSinkId());
     }
+  }
+
+  private boolean reportsAllCommittedRows(PollCommitTaskRequest poll) {
+    if (!poll.hasProgress()) {
+      return false;
+    }
+    SinkState state = world.findSink(poll.getSinkTask().getLogId(), poll.getSinkTask().getSinkId());
+    return state != null && poll.getProgress().getRowCount() >= state.getCommittedRowCount();
   }
 
   private void recordRewind(LogState log, SinkState state, RewindSinkRequest rewind) {

@@ -1,0 +1,162 @@
+package io.epochlog.connector.kafka.source;
+
+import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
+import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
+import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
+import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceUpdate;
+import io.epochlog.client.connector.Split;
+import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.testing.KafkaCluster;
+import io.epochlog.testing.KafkaTopic;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Where a submission or an update puts an order barrier, and where it must not. */
+@Tag("server")
+class OrderBarrierTest {
+  @AutoClose private static KafkaCluster cluster;
+
+  @AutoClose private final KafkaTopic topic = new KafkaTopic(cluster, 2);
+  private final SourceSetup setup = new SourceSetup(topic).setOption("partitioned_by_key", "true");
+
+  OrderBarrierTest() throws Exception {}
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    cluster =
+        KafkaCluster.startNew(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            KafkaCluster.Options.createForTests(List.of(), Map.of()));
+  }
+
+  @Test
+  void laterEndPutsABarrierAfterAHistoryThatTheFormerEndDivided() throws Exception {
+    sendRow(0, 1, 1);
+    sendRow(0, 2, 1);
+    setup.setOption("end_offsets", "1", "0");
+    try (SourceJob job = submitJob(KEY_ORDER)) {
+      job.resumeJob().pollToEnd();
+      sendRow(1, 2, 2);
+
+      assertThat(getBarrierOffsets(job.updateJob(setup.setOption("end_offsets")).options()))
+          .containsExactly("2", "0");
+    }
+  }
+
+  @Test
+  void acceptedLossKeepsThePendingBarrier() throws Exception {
+    sendRow(0, 9, 1);
+    sendRow(0, 1, 1);
+    try (SourceJob job = submitJob(KEY_ORDER)) {
+      sendRow(1, 1, 2);
+      topic.deleteRecords(0, 1);
+
+      assertThat(getBarrierOffsets(job.updateJob(setup.setOption("accept_loss", "1")).options()))
+          .containsExactly("2", "0");
+    }
+  }
+
+  @Test
+  void barrierFollowsTheRecordsBehindAnOpenTransaction() throws Exception {
+    KafkaProducer<String, String> producer = topic.createProducer();
+    producer.beginTransaction();
+    producer.send(topic.createRecord(0, "9", formatRow(9, 1))).get();
+    sendRow(0, 1, 1);
+
+    assertThat(getBarrierOffsets(setup.resolveOptions(SourceJob.SCHEMA))).containsExactly("2", "0");
+  }
+
+  @Test
+  void laterEndPutsNoBarrierBeforeAnOvertakenRecord() throws Exception {
+    sendRow(0, 9, 1);
+    sendRow(0, 1, 2);
+    setup.setOption("end_offsets", "1", "5");
+    try (SourceJob job = submitJob(KEY_ORDER)) {
+      sendRow(1, 1, 3);
+      job.resumeJob().pollRows(2);
+
+      SourceUpdate update = job.updateJob(setup.setOption("end_offsets"));
+
+      assertThat(update.orderBarrier()).isFalse();
+      assertThat(getBarrierOffsets(update.options())).isEmpty();
+    }
+  }
+
+  /** A barrier would let the tombstone, which has no version, delete the key's newer row. */
+  @Test
+  void addsNoBarrierBeforeAnOvertakenTombstone() throws Exception {
+    setup.setOption("partitioned_by_key");
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      topic.sendRecords(List.of(topic.createRecord(0, "1", null)));
+      topic.addPartitions(3);
+      sendRow(1, 1, 2);
+      job.resumeJob().pollRows(1).pollUntilError();
+      setup.setOption("tombstones", "delete").setOption("partitions", "3");
+
+      boolean hasBarrier = job.updateJob(setup).orderBarrier();
+
+      ExpectedFailure.assertFailsWith(
+          "barrier", () -> assertThat(hasBarrier).as("barrier").isFalse());
+    }
+  }
+
+  @Test
+  void keyOrderOfSavedRowsIsUnprovenAfterAPartitionIncrease() throws Exception {
+    try (SourceJob job = submitJob(EVERY_RECORD)) {
+      KafkaSource source = job.createSource();
+      assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), getSplits(job))).isEmpty();
+
+      topic.addPartitions(3);
+
+      assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), getSplits(job)))
+          .containsExactly(KEY_ORDER);
+    }
+  }
+
+  @Test
+  void keyOrderOfSavedRowsIsUnprovenOnceATopicIsDeleted() throws Exception {
+    try (KafkaTopic retired = new KafkaTopic(cluster, 1)) {
+      setup.setOption("topic", topic.getName(), retired.getName());
+      setup.setOption("end_offsets." + retired.getName(), "1");
+      try (SourceJob job = submitJob(EVERY_RECORD)) {
+        KafkaSource source = job.createSource();
+        assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), getSplits(job))).isEmpty();
+
+        retired.deleteTopic();
+
+        assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), getSplits(job)))
+            .containsExactly(KEY_ORDER);
+      }
+    }
+  }
+
+  private SourceJob submitJob(InputRequirement requirement) throws IOException {
+    return new SourceJob(setup.resolveOptions(SourceJob.SCHEMA), requirement);
+  }
+
+  private static List<Split> getSplits(SourceJob job) {
+    return job.getState(/* active= */ true, /* drained= */ true).splits();
+  }
+
+  private static List<String> getBarrierOffsets(ConnectorOptions options) {
+    return options.getList(SourceFactory.ORDER_BARRIER_KEY);
+  }
+
+  private void sendRow(int partition, long id, long version) throws Exception {
+    topic.sendValues(partition, List.of(formatRow(id, version)));
+  }
+}
