@@ -67,6 +67,8 @@ public final class JobFileParser {
     section.runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitIds.size(), sinks));
     section.runConnector(
         () -> SourceEntry.checkSplitCount(connectors, spec, splitIds.size(), sinks));
+    section.runConnector(
+        () -> SourceEntry.checkPlacementSupport(connectors, spec, source, splitIds.size(), sinks));
     section.runConnector(source::checkInput);
     return createRequest(spec, sinks, splitIds);
   }
@@ -88,6 +90,8 @@ public final class JobFileParser {
         SourceEntry.checkKeyOrder(job.getSpec(), source, job.record().getSplitsCount(), sinks);
         SourceEntry.checkSplitCount(
             connectors, job.getSpec(), job.record().getSplitsCount(), sinks);
+        SourceEntry.checkPlacementSupport(
+            connectors, job.getSpec(), source, job.record().getSplitsCount(), sinks);
         source.checkInput();
       } catch (IOException | InvalidOptionException e) {
         throw sink.entry().createError("the job's source: " + ErrorMessages.describeFailure(e));

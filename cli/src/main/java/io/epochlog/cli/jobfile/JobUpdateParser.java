@@ -315,6 +315,10 @@ public final class JobUpdateParser {
           .runConnector(() -> SourceEntry.checkSplitCount(connectors, spec, splitCount, sinks));
     }
     if (gainsRequirement) {
+      entry
+          .section()
+          .runConnector(
+              () -> SourceEntry.checkPlacementSupport(connectors, spec, source, splitCount, sinks));
       entry.section().runConnector(source::checkInput);
       return;
     }

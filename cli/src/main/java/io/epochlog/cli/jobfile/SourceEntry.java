@@ -47,11 +47,49 @@ record SourceEntry(ConnectorSection section, SourceFactory factory) {
   static void checkKeyOrder(JobSpec job, Source source, int splitCount, List<SinkEntry> sinks) {
     ConnectorOptions options = new ConnectorOptions(job.getSource().getConnector());
     boolean keepsKeyOrder =
-        options.getBoolean("partitioned_by_key", false)
-            || source.isPartitionedByKey()
-            || (splitCount == 1 && !source.canAddSplits());
+        options.getBoolean("partitioned_by_key", false) || hasOneSplitPerKey(source, splitCount);
     if (!keepsKeyOrder) {
       sinks.forEach(SinkEntry::checkAcceptsUnorderedKeys);
+    }
+  }
+
+  /**
+   * Refuses a source that must keep each key in one split, and never learns of that requirement.
+   */
+  static void checkPlacementSupport(
+      ConnectorRegistry connectors,
+      JobSpec job,
+      Source source,
+      int splitCount,
+      List<SinkEntry> sinks) {
+    String type = job.getSource().getConnector().getType();
+    if (!hasOneSplitPerKey(source, splitCount)
+        && !source.checksKeyPlacement()
+        && !receivesRequirements(connectors.getSourceFactory(type))
+        && JobSources.collectRequirements(
+                connectors, job, sinks.stream().map(SinkEntry::spec).toList())
+            .contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
+      throw new InvalidOptionException(
+          "partitioned_by_key",
+          "source type %s does not check that each key stays in one split, and a keyed sink cannot if it is sharded, coordinated or no KeyOrderCheckingSink; use a SQL sink of one shard, or let the source return true from Source.isPartitionedByKey or enforce FIXED_SPLIT_PER_KEY"
+              .formatted(type));
+    }
+  }
+
+  private static boolean hasOneSplitPerKey(Source source, int splitCount) {
+    return source.isPartitionedByKey() || (splitCount == 1 && !source.canAddSplits());
+  }
+
+  /** The default of this method discards the requirements, and an override must enforce them. */
+  private static boolean receivesRequirements(SourceFactory factory) {
+    try {
+      return factory
+              .getClass()
+              .getMethod("createSource", ConnectorOptions.class, Schema.class, int.class, Set.class)
+              .getDeclaringClass()
+          != SourceFactory.class;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("SourceFactory has no createSource with requirements", e);
     }
   }
 

@@ -34,11 +34,16 @@ public final class FakeConnectors {
     @Override
     public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
       options.getMap("properties");
-      return new ListSource(options.getList("splits"), options.getBoolean("self_paced", false));
+      return new ListSource(
+          options.getList("splits"),
+          options.getBoolean("self_paced", false),
+          options.getBoolean("unique_keys", false));
     }
   }
 
-  private record ListSource(List<String> discoverSplits, boolean isSelfPaced) implements Source {
+  private record ListSource(
+      List<String> discoverSplits, boolean isSelfPaced, boolean isPartitionedByKey)
+      implements Source {
     @Override
     public SourceReader createReader(List<Split> splits) {
       throw new AssertionError("the parser must not read from a source");

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobFileParserTest {
   private static final String JOB =
@@ -197,9 +198,29 @@ class JobFileParserTest {
 
     assertThat(parseJob(upsertJob.replace("[a, b]", "[a]")).getSinksCount()).isOne();
     assertThat(
-            parseJob(upsertJob.replace("type: list", "type: list\n  partitioned_by_key: yes"))
+            parseJob(upsertJob.replace("type: list", "type: list\n  unique_keys: yes"))
                 .getSinksCount())
         .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[first, second]", "first"})
+  void refusesUpsertIfNeitherPluginChecksKeyOrder(String urls) throws IOException {
+    String appendJob =
+        JOB.replace("type: list", "type: list\n  partitioned_by_key: yes")
+            .replace("[first, second]", urls);
+    JobRecord.Builder record = JobRecord.newBuilder().setSpec(parseJob(appendJob).getJob());
+    record.addSplitsBuilder().setSplitId("a");
+    record.addSplitsBuilder().setSplitId("b");
+    Path file =
+        Files.writeString(
+            directory.resolve("sink.yaml"),
+            "{name: latest, type: table, url: %s, table: events, mode: upsert}".formatted(urls));
+
+    assertThatThrownBy(() -> parseJob(appendJob.replace("mode: append", "mode: upsert")))
+        .hasMessageContaining("source type list does not check");
+    assertThatThrownBy(() -> parser.parseSinkFile(file, new StoredJob(record.build())))
+        .hasMessageContaining("source type list does not check");
   }
 
   @Test

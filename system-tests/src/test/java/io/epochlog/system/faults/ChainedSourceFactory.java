@@ -84,6 +84,11 @@ public final class ChainedSourceFactory implements SourceFactory {
     }
 
     @Override
+    public boolean isPartitionedByKey() {
+      return true;
+    }
+
+    @Override
     public List<String> discoverSplits() {
       return IntStream.range(0, rowsPerSecondByVnode.length).mapToObj(Integer::toString).toList();
     }
