@@ -242,6 +242,58 @@ class KeyMappingTest extends ExternalRunFixture {
         () -> assertRefused(() -> prepareEpoch(COMPARED), "key selector"));
   }
 
+  @Test
+  void sinkWithoutACheckRefusesAnUnprovenMappingAndFollowsAChangeOfProvenOnes() {
+    submitJobWithUncheckedSink();
+
+    assertRefused(() -> prepareEpoch(UNPROVEN), "KeyOrderCheckingSink");
+
+    commitEpoch(HASHED);
+    commitEpoch(COMPARED);
+    assertThat(getLog().getSpec().getOrderBarrierEpochsList()).containsExactly(1L);
+    commitEpoch(KeyMapping.newBuilder().setKeyGroupCount(8).setIsTrusted(true).build());
+    assertRows(3, 0);
+  }
+
+  @Test
+  void sinkWithoutACheckCanStartOnlyAfterTheLastUnprovenEpoch() {
+    submitJob(1);
+    commitEpoch(COMPARED);
+    commitEpoch(HASHED);
+    checkUncheckedSink(SinkStart.START_AT_BACKLOG);
+
+    last = prepareEpoch(UNPROVEN);
+    assertRefused(() -> checkUncheckedSink(SinkStart.START_AT_LATEST), "KeyOrderCheckingSink");
+    commitCheckpoint(last);
+    assertRefused(() -> checkUncheckedSink(SinkStart.START_AT_LATEST), "KeyOrderCheckingSink");
+
+    commitEpoch(HASHED);
+    assertRefused(() -> checkUncheckedSink(SinkStart.START_AT_BACKLOG), "--from latest");
+    checkUncheckedSink(SinkStart.START_AT_LATEST);
+  }
+
+  @Test
+  void sinkWithoutACheckGetsNoUnprovenEpochInTheLogOfAnEarlierClient() {
+    submitJobWithUncheckedSink();
+    last = prepareAndClose(FIRST_RUN, last, 1);
+    commitCheckpoint(last);
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertRefused(() -> prepareEpoch(UNPROVEN), "KeyOrderCheckingSink"));
+  }
+
+  private void submitJobWithUncheckedSink() {
+    coordinator =
+        new ScriptedCoordinator(
+            job -> job.clearSource(),
+            sink ->
+                sink.addInputRequirements("KEY_ORDER")
+                    .setShardCount(1)
+                    .setLacksKeyOrderCheck(true));
+    last = fetchStart(FIRST_RUN);
+  }
+
   private void submitJob(int shardCount) {
     coordinator =
         new ScriptedCoordinator(
@@ -265,14 +317,18 @@ class KeyMappingTest extends ExternalRunFixture {
   }
 
   private void checkShardedSink(SinkStart start) {
+    checkAddedSink(start, SinkSpec.newBuilder().setShardCount(2));
+  }
+
+  private void checkUncheckedSink(SinkStart start) {
+    checkAddedSink(start, SinkSpec.newBuilder().setShardCount(1).setLacksKeyOrderCheck(true));
+  }
+
+  private void checkAddedSink(SinkStart start, SinkSpec.Builder sink) {
     OrderBarriers.checkStart(
         getLog(),
         StartingPoints.findPoints(getLog(), SinkAddition.newBuilder().setStart(start).build()),
-        SinkSpec.newBuilder()
-            .setName("added")
-            .addInputRequirements("KEY_ORDER")
-            .setShardCount(2)
-            .build());
+        sink.setName("added").addInputRequirements("KEY_ORDER").build());
   }
 
   private long getReaderGeneration() {

@@ -5,6 +5,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Quantities;
@@ -67,6 +68,10 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
             .setRowsPerSecond(section.parseRowRate())
             .addAllInputRequirements(
                 sink.getInputRequirements().stream().sorted().map(Enum::name).toList());
+    spec.setLacksKeyOrderCheck(
+        !job.hasSource()
+            && sink.getInputRequirements().contains(InputRequirement.KEY_ORDER)
+            && !(sink instanceof KeyOrderCheckingSink));
     return new SinkEntry(entry, section, sink, spec.build());
   }
 

@@ -240,6 +240,15 @@ class JobFileParserTest {
   }
 
   @Test
+  void recordsThatAKeyedSinkOfAnExternalLogHasNoCheck() throws IOException {
+    String appendJob = JOB.replaceFirst("(?s)source:.*sinks:", "source: {type: external}\nsinks:");
+    String upsertJob = appendJob.replace("mode: append", "mode: upsert");
+
+    assertThat(parseJob(appendJob).getSinks(0).getSpec().getLacksKeyOrderCheck()).isFalse();
+    assertThat(parseJob(upsertJob).getSinks(0).getSpec().getLacksKeyOrderCheck()).isTrue();
+  }
+
+  @Test
   void rejectsDuplicateSinkNames() {
     assertThatThrownBy(() -> parseJob(JOB + "  - {name: warehouse, type: table}\n"))
         .hasMessageContaining("line 23: sinks[1].name: duplicate sink name");

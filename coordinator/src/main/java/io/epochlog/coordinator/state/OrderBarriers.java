@@ -176,6 +176,7 @@ public final class OrderBarriers {
       log.getChains().getKeyMappings().checkFixedVnodes(log, start, sink);
       return;
     }
+    log.getChains().getKeyMappings().checkProvenStart(log, start, sink);
     for (long epoch : log.getSpec().getOrderBarrierEpochsList()) {
       require(
           !requiresFixedVnodes(sink)

@@ -298,6 +298,9 @@ public final class ExternalLog {
   }
 
   private void checkKeyMapping(ExternalCheckpoint checkpoint) {
+    for (SinkState state : log.getSinks()) {
+      chains.getKeyMappings().checkProvenCheckpoint(checkpoint, state.getSpec());
+    }
     Optional<SinkSpec> sink = findSinkWithFixedVnodes();
     if (sink.isPresent() && chains.getKeyMappings().mayMoveKeys(checkpoint)) {
       throw createError(

@@ -21,6 +21,9 @@ import java.util.BitSet;
  * coordinated sink can do neither, so it needs one proven mapping, unless that is <i>trusted</i>.
  */
 public final class KeyMappings {
+  private static final String PROOF_ADVICE =
+      "commit rows from an embedded application that takes its vnodes from LogClient.createVnodeMapper(), or from a Flink job that selects exactly the key columns or uses withUncheckedKeySelector()";
+
   private final KeyMappingRecord.Builder record;
 
   KeyMappings(KeyMappingRecord stored) {
@@ -38,18 +41,54 @@ public final class KeyMappings {
   /** Refuses a sharded or coordinated sink if a key may have two vnodes after {@code start}. */
   public void checkFixedVnodes(LogState log, TruncationPoints start, SinkSpec sink) {
     require(
-        record.getLastMovingEpoch() <= log.getCommittedEpoch().value()
-            && (record.getIsExempt() || !record.hasMapping() || isFixed(record.getMapping())),
+        hasFixedMapping(log),
         ErrorCode.FAILED_PRECONDITION,
-        "sink %s is sharded or coordinated and needs each key in one vnode, which the writers of job %s do not prove; use a sink with one shard, or first commit rows from an embedded application that takes its vnodes from LogClient.createVnodeMapper(), or from a Flink job that selects exactly the key columns or uses withUncheckedKeySelector()",
+        "sink %s is sharded or coordinated and needs each key in one vnode, which the writers of job %s do not prove; use a sink with one shard, or first %s",
         sink.getName(),
-        log.getSpec().getName());
+        log.getSpec().getName(),
+        PROOF_ADVICE);
     require(
         !StartingPoints.mayPrecedeRows(log, start, record.getLastEpochWithOtherVnodes()),
         ErrorCode.FAILED_PRECONDITION,
         "sink %s is sharded or coordinated and needs each key in one vnode, but keys may have other vnodes through epoch %d; add it with sink add --from latest",
         sink.getName(),
         record.getLastEpochWithOtherVnodes());
+  }
+
+  /** Refuses {@code checkpoint} if neither its writers nor {@code sink} check key order. */
+  void checkProvenCheckpoint(ExternalCheckpoint checkpoint, SinkSpec sink) {
+    require(
+        !sink.getLacksKeyOrderCheck()
+            || isExempt(checkpoint)
+            || isFixed(checkpoint.getKeyMapping()),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s needs key order and does not implement KeyOrderCheckingSink, but epoch %d may give a key two vnodes; restore the last checkpoint, and %s",
+        sink.getName(),
+        checkpoint.getId().getEpoch(),
+        PROOF_ADVICE);
+  }
+
+  /** Refuses a sink that cannot check key order if an unproven epoch may follow {@code start}. */
+  public void checkProvenStart(LogState log, TruncationPoints start, SinkSpec sink) {
+    if (!sink.getLacksKeyOrderCheck()) {
+      return;
+    }
+    // A trusted epoch raises only the first of these.
+    long lastUncheckedEpoch =
+        Math.min(record.getLastUnprovenEpoch(), record.getLastEpochWithOtherVnodes());
+    require(
+        hasFixedMapping(log) && !StartingPoints.mayPrecedeRows(log, start, lastUncheckedEpoch),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s needs key order and does not implement KeyOrderCheckingSink, but the writers of job %s may have given a key two vnodes; %s, and then use sink add --from latest",
+        sink.getName(),
+        log.getSpec().getName(),
+        PROOF_ADVICE);
+  }
+
+  /** Returns whether the last epoch and all prepared ones share a proven or trusted mapping. */
+  private boolean hasFixedMapping(LogState log) {
+    return record.getLastMovingEpoch() <= log.getCommittedEpoch().value()
+        && (record.getIsExempt() || !record.hasMapping() || isFixed(record.getMapping()));
   }
 
   /** Returns whether a sharded or coordinated sink could not follow {@code checkpoint}. */
