@@ -300,6 +300,21 @@ public abstract class SqlKeyOrderContract {
   }
 
   @Test
+  void passesTheRowsOfALaterJobWithAnotherMode() throws Exception {
+    Job first = createJob(TableKind.CREATED_BY_SINK);
+    first.commitRow(INSERT, "shared", 1, 1);
+    ConnectorOptions increment =
+        getConnectionOptions().withOption("table", "events").withOption("mode", "increment");
+    try (SinkDriver later = catalog.submitJob(SCHEMA, "later").addSink(increment).createDriver(0)) {
+      later.claimVnodes();
+      later.setEpoch(2).addRow(0, "shared", 2).commitRows();
+    }
+
+    ExpectedFailure.assertFailsWith(
+        "sink accept-order", () -> first.commitRow(INSERT, "shared", 1, 3));
+  }
+
+  @Test
   void comparesKeysAsTheLogDoes() throws Exception {
     executeSql(
         "CREATE TABLE events (id %s PRIMARY KEY, version bigint, _vnode integer, _epoch bigint)"
