@@ -67,6 +67,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A SQL target records its writers](decisions/table-ownership.md)
 - [Progress on every attempt](decisions/transaction-size.md)
 - [Transport](decisions/transport.md)
+- [A new job is refused if neither side checks its key order](decisions/unchecked-plug-ins.md)
 - [Unspent read budget](decisions/unspent-read-budget.md)
 - [Tests that were weakened after a failure](decisions/weakened-tests.md)
 - [Judging workers by their work](decisions/worker-health.md)

@@ -40,6 +40,14 @@ That rests on the stop at the increase. It asked five brokers and gave up on a s
 
 A producer moves a key without a partition increase, the job saves its later record, and the topic gains partitions before the reader of the earlier record has fetched again. Under the sink's check, the barrier hides that move. The job sees a saved record in one old partition and an unread one in another, exactly as after an ordinary increase from 4 to 6. Withholding the barrier for moves between old partitions would close the case, and stop that ordinary increase. With several topics, the same holds for a key that is in two topics at the time of the barrier.
 
+### A failed attempt: the sum of the end offsets
+
+After each fetch, the reader asked every leader for its end offsets, and saved their sum in the offset. All ends would have made a checkpoint grow with the square of the partition count. The ends after the job's last fetch are at least the saved offsets. So equal sums prove that every unread record is newer than every saved one, and the update added a barrier only then.
+
+That closed the case for one topic, and `KeyPlacementTest`, `TopicChangesTest`, `KafkaKeyOrderModelIT` and `KafkaOperationsModelIT` passed. But one of two cases of `KafkaTopicChangesIT.movedKeysEndAtTheirLastVersionAfterARestoreToBeforeTheIncrease` ended in a false stop, in a single run on an overloaded machine, without a control run. It adds a partition directly after writing records. The likely cause is that equal sums are sufficient but not necessary: unread records withhold the barrier although nothing has overtaken them.
+
+The change was not kept. It also added an untimed round trip to each fetch, counted a job as behind after a fetch during a leader election, and did not cover a second topic. A next attempt needs each partition's end, so that the barrier can be placed there, instead of being withheld.
+
 ## Compaction
 
 No check of the remaining records shows which keys the removed ones had. So an `upsert` passes a new gap only if its key columns come from the record key. At first that was the only case. A load test then stopped an ordinary job: a compacted topic with tombstones, and the key in both the value and the record key. With `tombstones: delete` the record key already names the row, so such a job passes too, and `RecordKeyCheck` compares both keys in every record after the gap. A coarse record key fails at the record that survived. What this trusts is that no removed record contradicted its own record key.

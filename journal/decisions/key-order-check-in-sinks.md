@@ -40,7 +40,7 @@ The target is missed with deletes. My guess was about 15%. Once the position tab
 
 ## Plug-in sinks
 
-Refusing every keyed plug-in would break working jobs, and a warning checks nothing. A plug-in without `KeyOrderCheckingSink` therefore gives its source `FIXED_SPLIT_PER_KEY`, as a sharded sink does. That covers Kafka and files. It does not cover an external writer's own mapping, or a plug-in source that ignores the requirement.
+Refusing every keyed plug-in would break working jobs, and a warning checks nothing. A plug-in without `KeyOrderCheckingSink` therefore gives its source `FIXED_SPLIT_PER_KEY`, as a sharded sink does. That covers Kafka and files. It does not cover an external writer's own mapping, or a plug-in source that ignores the requirement. New jobs of those kinds [are refused](unchecked-plug-ins.md).
 
 ## Dropped barriers
 

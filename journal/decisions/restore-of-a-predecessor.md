@@ -24,3 +24,15 @@ An embedded application names its store. A client of the same store has just rea
 ## What remains
 
 The library cannot see an application's store. Two applications without store ids, or a store that was rolled back, send the requests of a crash between `createCheckpoint` and the store's write. Requiring an id would break every existing program, and deriving one from the host would refuse each restart in a new container. A savepoint that was moved looks like one that was never completed. Clients of 0.3.0 record no location.
+
+## A failed attempt: a default store id
+
+On a local cluster, one client created a checkpoint and closed, and a second restored its predecessor. Each was given the kind of id that a default would yield.
+
+| Default | Result |
+|---|---|
+| None | The checkpoint was replaced. |
+| One that differs for each process or container | The restore was refused. An ordinary restart after a crash before the store's write sends the same requests. |
+| One that is equal for one program, such as its main class | The checkpoint was replaced, so two deployments of a program remain unprotected. |
+
+Two more options were rejected by reasoning. Committing the prepared checkpoint doubles its rows after an ordinary restart. Refusing only while the first client is connected misses one that crashed after storing. The two cases differ only in the application's store, so a fix must require the id, or access to that store.
