@@ -14,3 +14,5 @@
 | Give the newest snapshots the time of the restart | They would count toward the job's share for another minute, which changes other jobs' shares. |
 
 **Tests.** `RetentionRestartTest.shortensALongRetentionInAnOutageThatFollowsRewinds` fails without the fix. `keepsARowOnFullDisksUnlessTheSinkHasHeldItForAMinuteWithoutARewind` checks the opposite bound.
+
+**Still open.** In the first setup, where 60 s of rows take over half of the share, the backlog now reaches 8.8 MiB of 16. A run without the rewind reached the cap. The probable cause is that snapshots of that age are up to 30 s apart, and that confirmations after the rewind do not count. This was not verified.
