@@ -1,0 +1,11 @@
+# An order barrier before an overtaken tombstone
+
+A job whose only keyed sink has a `version_column`, and which deletes nothing, does not stop at a partition increase. It can be stopped at a tombstone in one partition, and save the key's newer row from another old partition. An update that set `partitions` and `tombstones: delete` then added an order barrier, after which the older tombstone wins. The update inferred that the job had stopped at the increase, because it had read no new partition.
+
+| Option | Result |
+|---|---|
+| Refuse an update that sets both keys | Two updates in a row give the same barrier |
+| Record that the partition is behind its confirmed high watermark, as guarded jobs do | The test still failed: only a guarded job confirms watermarks |
+| **Such a job always records in its offsets that a record may have been overtaken** | The update adds no barrier |
+
+Versions order the rows of such a job, so it needs no barrier. Once it deletes keys it is guarded, and each partition clears the flag when it reaches a confirmed watermark. `OrderBarrierTest.addsNoBarrierBeforeAnOvertakenTombstone` fails without the fix.
