@@ -9,6 +9,7 @@ import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.client.embedded.StagedCut;
+import io.epochlog.client.embedded.VnodeMapper;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -45,7 +46,7 @@ final class ChainedEngine implements RecordedSource {
     COMMIT
   }
 
-  private record Task(SourceReader reader, LogWriter writer) {}
+  private record Task(VnodeRange vnodes, SourceReader reader, LogWriter writer) {}
 
   private final ClusterConfig cluster;
   private final Duration checkpointInterval;
@@ -122,7 +123,7 @@ final class ChainedEngine implements RecordedSource {
     int writerCount = random.nextInt(1, MAX_WRITER_COUNT + 1);
     for (int index = 0; index < writerCount; index++) {
       VnodeRange vnodes = log.getVnodes().getPart(index, writerCount);
-      tasks.add(new Task(input.openReader(vnodes), log.openWriter(vnodes)));
+      tasks.add(new Task(vnodes, input.openReader(vnodes), log.openWriter(vnodes)));
       openTasks.add(tasks.getLast());
     }
     for (int index = 0; index < checkpointCount; index++) {
@@ -135,10 +136,11 @@ final class ChainedEngine implements RecordedSource {
 
   private void runCheckpoint(LogClient log, List<Task> tasks, Step lastStep)
       throws InterruptedException {
+    VnodeMapper mapper = log.createVnodeMapper();
     long deadlineNanos = System.nanoTime() + checkpointInterval.toNanos();
     do {
       for (Task task : tasks) {
-        writeRows(task);
+        writeRows(ChainedInput.pollRows(task.reader()), tasks, mapper);
       }
       Thread.sleep(POLL_INTERVAL);
     } while (System.nanoTime() - deadlineNanos < 0);
@@ -159,14 +161,19 @@ final class ChainedEngine implements RecordedSource {
     }
   }
 
-  private static void writeRows(Task task) throws InterruptedException {
-    RowBatch rows = ChainedInput.pollRows(task.reader());
+  /** Uses the library's key mapping, which a sharded keyed sink requires. */
+  private static void writeRows(RowBatch rows, List<Task> tasks, VnodeMapper mapper)
+      throws InterruptedException {
     for (int index = 0; index < rows.getRowCount(); index++) {
       int row = index;
-      task.writer()
+      int vnode = mapper.computeVnode(key -> key.setLong(0, rows.getColumn(0).getLong(row)));
+      Task owner =
+          tasks.stream().filter(task -> task.vnodes().contains(vnode)).findFirst().orElseThrow();
+      owner
+          .writer()
           .writeRow(
               Operation.INSERT,
-              rows.getVnode(row),
+              vnode,
               output -> {
                 for (int column = 0; column < 4; column++) {
                   output.setLong(column, rows.getColumn(column).getLong(row));

@@ -33,6 +33,6 @@ enum SourceKind {
 
   /** Returns whether each chain is written to the vnode with its number. */
   boolean choosesVnodes() {
-    return this == CHAINED || this == EXTERNAL;
+    return this == CHAINED;
   }
 }
