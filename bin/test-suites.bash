@@ -37,11 +37,24 @@ stop_suites() {
 trap stop_suites EXIT
 trap 'exit 130' INT TERM
 
+# Gives the reserved cores to the running suites, and to the later ones.
+release_reserved_cores() {
+  local group pid
+  shared_cores=$all_cores
+  ((max_running_count == 1)) || max_running_count=$((core_count / 4))
+  for group in "${!names_by_pid[@]}"; do
+    for pid in $(pgrep --pgroup "$group"); do
+      taskset --all-tasks --pid --cpu-list "$all_cores" "$pid" &>/dev/null || true
+    done
+  done
+}
+
 report_suite() {
   local pid=$1 name=${names_by_pid[$1]} result=passed
   wait "$pid" || result=FAILED
   printf '%-18s %s in %d s\n' "$name" "$result" $((SECONDS - start_seconds_by_pid[$pid]))
   unset "names_by_pid[$pid]"
+  if [[ $name == wall-clock ]]; then release_reserved_cores; fi
   if [[ $result == FAILED ]]; then
     failed_names+=("$name")
     grep -m 40 -A 3 -E '^\[(ERROR\]|WARNING\].*\.java)' "$LOG_DIRECTORY/$name.log" ||
@@ -58,10 +71,10 @@ wait_for_running_count_below() {
   done
 }
 
-# Runs a command as the suite $1 on the cores $2, as soon as there is capacity.
+# Runs a command as the suite $1 on the cores in the variable $2, as soon as there is capacity.
 start_suite() {
   wait_for_running_count_below "$max_running_count"
-  taskset --cpu-list "$2" "${@:3}" >"$LOG_DIRECTORY/$1.log" 2>&1 </dev/null &
+  taskset --cpu-list "${!2}" "${@:3}" >"$LOG_DIRECTORY/$1.log" 2>&1 </dev/null &
   names_by_pid[$!]=$1
   start_seconds_by_pid[$!]=$SECONDS
 }
