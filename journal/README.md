@@ -266,6 +266,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 ## bugs/kafka
 
 - [`accept_loss` moved a pending order barrier](bugs/kafka/accept-loss-moves-barrier.md)
+- [An order barrier before an overtaken tombstone](bugs/kafka/barrier-before-overtaken-tombstone.md)
 - [Dead letters stalled after a broker's crash, and under a quota](bugs/kafka/dead-letters-stall.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
 - [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
