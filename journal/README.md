@@ -50,6 +50,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Names and packages](decisions/names-and-packages.md)
 - [Writers never infer a delete](decisions/no-inferred-deletes.md)
 - [Metrics, the dashboard and inspection](decisions/operations.md)
+- [Test suites that run side by side](decisions/parallel-test-suites.md)
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)

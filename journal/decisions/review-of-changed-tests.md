@@ -67,3 +67,10 @@ A third, in which a failover cancels a pending `--trust-target`, was not caught 
 | `MixedReleasesTest` refuses an application of 0.2.0 | Accepted. The upgrade guide says so. |
 | `CardEventJob` reads `machine.core.count`; tests get tags | Accepted. The load follows all cores, as before, and the full run excludes no tag. |
 | Node versions in fixtures, `StatusFormatTest`, and changed signatures | Equal. |
+
+## Not yet reviewed
+
+- Changes after `0c06de09`.
+- `ChainedEngine` uses the library's key mapping, because a sharded keyed sink refuses any other. Several chains can now share a vnode, so the checker requires a fixed vnode for each chain, and no longer the vnode with its number.
+- `admitsOneOfConcurrentClustersWithTheSameInput` retries a retryable failure.
+- `SinkTaskMoveTest` ignores the assignment id, which differs between terms.
