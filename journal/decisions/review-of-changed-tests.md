@@ -74,4 +74,3 @@ A third, in which a failover cancels a pending `--trust-target`, was not caught 
 - `ChainedEngine` uses the library's key mapping, because a sharded keyed sink refuses any other. Several chains can now share a vnode, so the checker requires a fixed vnode for each chain, and no longer the vnode with its number.
 - `admitsOneOfConcurrentClustersWithTheSameInput` retries a retryable failure.
 - `SinkTaskMoveTest` ignores the assignment id, which differs between terms.
-- `idleUpsertJobSavesThatItHasCaughtUp` waits for the position inside the offset. A flag can now fill the offset earlier, which failed the test once.

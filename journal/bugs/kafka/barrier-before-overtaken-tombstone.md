@@ -6,6 +6,8 @@ A job whose only keyed sink has a `version_column`, and which deletes nothing, d
 |---|---|
 | Refuse an update that sets both keys | Two updates in a row give the same barrier |
 | Record that the partition is behind its confirmed high watermark, as guarded jobs do | The test still failed: only a guarded job confirms watermarks |
-| **Such a job always records in its offsets that a record may have been overtaken** | The update adds no barrier |
+| Such a job always records in its offsets that a record may have been overtaken | The update added no barrier, but `TopicChangesTest.idleUpsertJobSavesThatItHasCaughtUp` then stopped falsely at compacted records, in both of two runs. Reverted. |
 
-Versions order the rows of such a job, so it needs no barrier. Once it deletes keys it is guarded, and each partition clears the flag when it reaches a confirmed watermark. `OrderBarrierTest.addsNoBarrierBeforeAnOvertakenTombstone` fails without the fix.
+My first guess was that this test only waited for the wrong part of the offset. Changing its wait did not help. An untested lead: `TopicState` treats an empty offset specially, and the flag makes an offset without a position non-empty.
+
+The bug is open. `OrderBarrierTest.addsNoBarrierBeforeAnOvertakenTombstone` is its expected failure.

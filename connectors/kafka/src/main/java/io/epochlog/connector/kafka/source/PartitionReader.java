@@ -280,12 +280,9 @@ final class PartitionReader {
   /** Records for {@link PartitionIncrease} whether another split may have overtaken a record. */
   private void updateBehind() {
     long highWatermark = queue == null ? -1 : queue.getConfirmedHighWatermark();
-    boolean isUnguarded = guard.passesIncreaseWithVersions();
     boolean isBehind =
-        isUnguarded
-            || (position.offset() < highWatermark
-                && (placement != null || options.topicCount() > 1));
-    if ((isUnguarded || highWatermark >= 0) && isBehind != history.isBehind()) {
+        position.offset() < highWatermark && (placement != null || options.topicCount() > 1);
+    if (highWatermark >= 0 && isBehind != history.isBehind()) {
       history.setBehind(isBehind);
       encodedOffset = null;
     }

@@ -165,10 +165,7 @@ class TopicChangesTest {
             setup.resolveOptions().withOption("baseline.time_ms", "1"), LATEST_RECORD_PER_KEY);
     jobs.add(job);
     SourceDriver idle = job.resumeJob();
-    idle.pollUntil(
-        "an offset",
-        9,
-        () -> !PartitionHistory.removePrefix(idle.getReader().getOffsets().get("0")).isEmpty());
+    idle.pollUntil("an offset", 9, () -> !idle.getReader().getOffsets().get("0").isEmpty());
     job.close();
 
     overwriteKey(0);
