@@ -7,7 +7,8 @@ import java.util.Set;
  * What a sink does with the rows of one key, which lets the reader combine them. A retraction is a
  * DELETE or an UPDATE_BEFORE row. See {@link SinkConnection#writeChanges}.
  */
-public sealed interface CombiningRule {
+public sealed interface CombiningRule
+    permits CombiningRule.Upsert, CombiningRule.Increment, Aggregation {
   /**
    * A row replaces its key's row, and a retraction deletes it, except an UPDATE_BEFORE whose key's
    * next row is an UPDATE_AFTER. The changes are each key's last delete and the last row after it.

@@ -31,6 +31,9 @@ import java.util.function.Function;
  * #rejectUnknownKeys}. Thread-safe.
  */
 public final class ConnectorOptions {
+  /** The key of a sink's query in a job file. */
+  public static final String QUERY_KEY = "query";
+
   private final ConnectorSpec spec;
   private final Map<String, List<String>> valuesByKey = new LinkedHashMap<>();
   private final Set<String> requestedKeys;
@@ -93,6 +96,25 @@ public final class ConnectorOptions {
   /** Returns a copy for a cluster at {@code level}. Both share their requested keys. */
   public ConnectorOptions withFeatureLevel(FeatureLevel level) {
     return new ConnectorOptions(spec, requestedKeys, stored, level);
+  }
+
+  /**
+   * Returns how the sink must merge its rows, if its query has {@code GROUP BY}. Such a query is
+   * refused unless {@link SinkFactory#createSink} calls this.
+   */
+  public Optional<Aggregation> findAggregation() {
+    if (!spec.getQuery().hasGrouping()) {
+      return Optional.empty();
+    }
+    requestedKeys.add(QUERY_KEY);
+    return Optional.of(Aggregation.fromPlan(spec.getQuery()));
+  }
+
+  /**
+   * Returns whether the query has {@code GROUP BY}, and {@link #findAggregation} was not called.
+   */
+  public boolean isAggregationIgnored() {
+    return spec.getQuery().hasGrouping() && !requestedKeys.contains(QUERY_KEY);
   }
 
   /** Returns the wire form. */
