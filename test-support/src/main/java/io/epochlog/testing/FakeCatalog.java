@@ -50,6 +50,12 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
 
   private final List<FakeJob> jobs = new ArrayList<>();
   private long version;
+  private boolean isRecording = true;
+
+  /** Puts the cluster below feature level 0.4 if {@code isRecording} is false. */
+  public void setRecording(boolean isRecording) {
+    this.isRecording = isRecording;
+  }
 
   /** Adds a job without a sink. */
   public FakeJob submitJob(Schema schema, String... splitIds) {
@@ -174,7 +180,8 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
               record.getSplitsCount(),
               adoption.build(),
               RULES,
-              FakeCatalog.this);
+              FakeCatalog.this,
+              isRecording);
       return new SinkClaim(
           LogId.parse(record.getLogId()),
           getSinkId(),

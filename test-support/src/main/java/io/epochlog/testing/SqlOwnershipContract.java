@@ -75,9 +75,14 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
     }
 
     assertThat(readIds()).as("ids after %s", outcomes).containsExactly(1L);
+    assertThat(outcomes).containsOnlyOnce("committed");
+    assertThat(outcomes)
+        .filteredOn(outcome -> !outcome.equals("committed"))
+        .allSatisfy(
+            outcome -> assertThat(outcome).startsWith("REJECTED").endsWith("--allow-replay"));
   }
 
-  /** Repeats a retryable failure as a worker does, and describes the outcome. */
+  /** Claims again until the sink commits or stops, and describes the outcome. */
   private String commitRowOrStop(FakeJob job) throws Exception {
     for (int attempt = 1; ; attempt++) {
       try (SinkDriver driver = job.createDriver(0)) {
@@ -88,7 +93,7 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
         }
         return "committed";
       } catch (SinkException e) {
-        if (e.getKind() != SinkException.Kind.RETRYABLE || attempt == 20) {
+        if (e.getKind() == REJECTED || attempt == 20) {
           return e.getKind() + ": " + e.getMessage();
         }
       }
@@ -355,6 +360,16 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
     assertStops(equal).contains("the index of its split").endsWith("--rows-moved");
     equal.declareRowsMoved();
     commitRow(equal, 2, 1);
+  }
+
+  @Test
+  void namesADeadLetterTableThatLacksColumns() throws Exception {
+    executeSql(
+        "CREATE TABLE rejects (_epoch bigint, _vnode integer, _seq bigint, _op text, reason text)");
+    ConnectorOptions options = createOptions("events").withOption("dead_letter_table", "rejects");
+
+    assertStops(catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(options))
+        .contains("dead_letter_table \"rejects\" lacks the columns [sink_id, row_json]");
   }
 
   /** The system property {@code ownership.seeds} sets the number of seeds. */

@@ -16,7 +16,7 @@ import java.util.Optional;
  *     running job
  * @param wasRewound whether an administrator has rewound the sink, so that a restore may have left
  *     out some of its tables
- * @param ownershipContext absent while the feature level does not let a target record its writers
+ * @param ownershipContext absent in a claim that belongs to no sink task
  */
 public record SinkClaim(
     LogId logId,

@@ -10,11 +10,17 @@ import java.util.Set;
 public final class OwnershipChecks {
   private OwnershipChecks() {}
 
+  /** Returns whether the feature level lets the sink store a record in its target. */
+  public static boolean isRecording(SinkClaim claim) {
+    return claim.ownershipContext().filter(OwnershipContext::isRecording).isPresent();
+  }
+
   /** Creates a stop that {@code sink adopt} ends. */
   public static SinkException createStop(SinkClaim claim, String reason, String flags) {
     String command =
         claim
             .ownershipContext()
+            .filter(OwnershipContext::isRecording)
             .map(
                 context ->
                     "epochlog sink adopt %s %s"

@@ -13,6 +13,7 @@ import java.util.Optional;
  * What a claim needs to record its sink in the target, and to compare it with the other writers.
  *
  * @param splitCount that of the job when the reader was assigned
+ * @param isRecording false while the feature level lets a sink only read its target's records
  */
 public record OwnershipContext(
     JobSpec job,
@@ -20,7 +21,8 @@ public record OwnershipContext(
     int splitCount,
     TableAdoption adoption,
     SharingRules rules,
-    Catalog catalog) {
+    Catalog catalog,
+    boolean isRecording) {
   /** Blocking access to the cluster's catalog of present and dropped jobs. */
   public interface Catalog {
     /** Returns all jobs, without their splits and source options. */

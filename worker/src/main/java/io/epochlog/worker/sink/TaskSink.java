@@ -161,9 +161,6 @@ final class TaskSink {
 
   private Optional<OwnershipContext> createOwnershipContext() {
     ReaderAssignment assignment = sinkTask.assignment();
-    if (!FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)) {
-      return Optional.empty();
-    }
     return Optional.of(
         new OwnershipContext(
             assignment.getJob(),
@@ -171,7 +168,8 @@ final class TaskSink {
             assignment.getSplitCount(),
             assignment.getAdoption(),
             new SharingRules(connectors),
-            new CatalogClient(sinkTask.context())));
+            new CatalogClient(sinkTask.context()),
+            FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)));
   }
 
   /** Called on the executor. */

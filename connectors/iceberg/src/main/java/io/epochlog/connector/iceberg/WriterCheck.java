@@ -57,7 +57,7 @@ final class WriterCheck {
    */
   Map<String, String> checkCommit(TableMetadata base) throws SinkException {
     String property = base.properties().get(RecordedWriter.KEY_PREFIX + progressId);
-    if (claim.ownershipContext().isEmpty()
+    if (!OwnershipChecks.isRecording(claim)
         || (property != null && property.equals(verifiedProperty))) {
       return Map.of();
     }

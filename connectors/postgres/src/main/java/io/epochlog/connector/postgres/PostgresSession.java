@@ -53,9 +53,6 @@ import org.slf4j.LoggerFactory;
 final class PostgresSession implements SqlSession {
   private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
 
-  /** The first key of the advisory locks on writer records: "eplw" in ASCII. */
-  private static final int WRITER_LOCK_CLASS = 0x65706c77;
-
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final String DEADLOCK_STATE = "40P01";
   static final String LOCK_TIMEOUT_STATE = "55P03";
@@ -330,15 +327,6 @@ final class PostgresSession implements SqlSession {
   @Override
   public List<Integer> listSessionIds(SinkId sinkId) throws SQLException {
     return SessionName.listProcessIds(requireNonNull(connection), sinkId);
-  }
-
-  /** The timeout frees the lock if its holder is cut off from the server. */
-  @Override
-  public void lockWriterRecords(TableName table) throws SQLException {
-    Statements.executeSql(
-        requireNonNull(connection),
-        "SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(%d, %s::oid::integer)"
-            .formatted(WRITER_LOCK_CLASS, TransactionPrologue.buildRegclass(table)));
   }
 
   /** The index gets the new name too, so that a dump with the former table can be restored. */

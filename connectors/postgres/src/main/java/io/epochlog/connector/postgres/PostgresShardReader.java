@@ -17,6 +17,9 @@ import java.util.stream.Collectors;
 record PostgresShardReader(PostgresOptions options) implements ShardReader {
   private static final String INVALID_CATALOG_NAME = "3D000";
 
+  /** The first key of the advisory locks on writer records: "eplw" in ASCII. */
+  private static final int WRITER_LOCK_CLASS = 0x65706c77;
+
   /** The catalog lists the tables of every schema, whatever the role's privileges. */
   private static final String TABLES_SQL =
       """
@@ -116,6 +119,15 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
             table.toString())
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** The timeout frees the lock if its holder is cut off from the server. */
+  @Override
+  public void lockWriterRecords(Connection connection, TableName table) throws SQLException {
+    Statements.executeSql(
+        connection,
+        "SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(%d, %s::oid::integer)"
+            .formatted(WRITER_LOCK_CLASS, TransactionPrologue.buildRegclass(table)));
   }
 
   /** Every role may read the size of a table, which is 0 until its first row and after TRUNCATE. */

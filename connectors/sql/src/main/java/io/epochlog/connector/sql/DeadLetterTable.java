@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +26,8 @@ final class DeadLetterTable {
   private static final JsonMapper JSON_MAPPER = new JsonMapper();
 
   private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+  private static final List<String> COLUMN_NAMES =
+      List.of("sink_id", "_epoch", "_vnode", "_seq", "_op", "reason", "row_json");
 
   private final Connection connection;
   private final TableName table;
@@ -71,7 +74,8 @@ final class DeadLetterTable {
   }
 
   /** Runs in auto-commit mode. A role that may only insert letters cannot skip stored ones. */
-  void checkReadAccess() throws SQLException {
+  void checkReadAccess() throws SQLException, SinkException {
+    verifyColumns();
     try {
       Statements.executeSql(
           connection, "SELECT sink_id, _vnode, _seq FROM " + table + " WHERE 1 = 0");
@@ -83,6 +87,22 @@ final class DeadLetterTable {
     }
   }
 
+  private void verifyColumns() throws SQLException, SinkException {
+    List<TableColumn> columns = session.describeTable(table);
+    List<String> missingNames =
+        COLUMN_NAMES.stream()
+            .filter(
+                name -> columns.stream().noneMatch(column -> column.name().equalsIgnoreCase(name)))
+            .toList();
+    if (!missingNames.isEmpty()) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "dead_letter_table %s lacks the columns %s; add them, or name a new table, which the sink creates"
+              .formatted(table, missingNames),
+          null);
+    }
+  }
+
   /** Throws if {@code table} lacks a column, or the user may not insert. It writes nothing. */
   static void checkWriteAccess(Connection connection, TableName table) throws SQLException {
     Statements.executeSql(
@@ -90,8 +110,8 @@ final class DeadLetterTable {
   }
 
   private static String buildInsertSql(TableName table, String values) {
-    return "INSERT INTO %s (sink_id, _epoch, _vnode, _seq, _op, reason, row_json) VALUES (%s)"
-        .formatted(table, values);
+    return "INSERT INTO %s (%s) VALUES (%s)"
+        .formatted(table, String.join(", ", COLUMN_NAMES), values);
   }
 
   /** Inserts the letter of {@code row}, unless the table has it. */

@@ -82,7 +82,7 @@ final class KeyTableTakeover {
     if (candidates.isEmpty()) {
       // Without the catalog, the claim's predecessors may omit a sink that has deleted every key.
       boolean mayOmitWriter =
-          claim.ownershipContext().isEmpty()
+          !OwnershipChecks.isRecording(claim)
               && claim.predecessors().size() >= KeyVersions.MAX_FORMER_SINK_COUNT;
       return options.keyOrder().keepsDeletedKeys() && (mayOmitWriter || location.hasRows())
           ? requireChoice(
@@ -417,7 +417,7 @@ final class KeyTableTakeover {
       }
       problem += ". The chosen table %s is missing, or is no key table".formatted(chosen);
     }
-    if (claim.ownershipContext().isEmpty()) {
+    if (!OwnershipChecks.isRecording(claim)) {
       problem +=
           ". Until the upgrade is finalized, a key table can be chosen by renaming it to "
               + getChosenName();

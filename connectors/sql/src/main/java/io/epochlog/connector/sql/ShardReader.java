@@ -38,6 +38,9 @@ public interface ShardReader {
     return Map.of();
   }
 
+  /** Excludes other changes of the records of {@code table} until the open transaction ends. */
+  default void lockWriterRecords(Connection connection, TableName table) throws SQLException {}
+
   /** Returns whether a trigger or a rule of an existing table may have written rows elsewhere. */
   boolean mayRedirectRows(Connection connection, TableName table) throws SQLException;
 

@@ -209,9 +209,6 @@ public interface SqlSession {
     return List.of();
   }
 
-  /** Excludes other changes of the records of {@code table} until the open transaction ends. */
-  default void lockWriterRecords(TableName table) throws SQLException {}
-
   /** Renames a key table within the open transaction. Both names have a schema. */
   void renameKeyTable(TableName source, TableName target) throws SQLException;
 

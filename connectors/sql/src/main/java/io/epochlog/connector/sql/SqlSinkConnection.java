@@ -11,6 +11,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
@@ -350,7 +351,7 @@ public final class SqlSinkConnection implements SinkConnection {
 
   private boolean isSharedWithCheckingSink(SinkTables tables) throws SQLException, SinkException {
     return options.mode() == WriteMode.UPSERT
-        && !claim.ownershipContext().isEmpty()
+        && OwnershipChecks.isRecording(claim)
         && KeyPositions.areColumnsUsedByOtherLog(session, tables, requireNonNull(ownership));
   }
 

@@ -108,7 +108,7 @@ final class TableOwnership {
    * the record, and the lock makes every later one see that row.
    */
   void confirmClaim() throws SQLException, SinkException {
-    if (claim.ownershipContext().isEmpty()) {
+    if (!OwnershipChecks.isRecording(claim)) {
       return;
     }
     // SQLite gives a table its id only here.
@@ -172,11 +172,11 @@ final class TableOwnership {
   }
 
   private List<WriterRows.Row> readOwnRows() throws SQLException {
-    return claim.ownershipContext().isEmpty() ? List.of() : rows.readRows(claim.sinkId());
+    return !OwnershipChecks.isRecording(claim) ? List.of() : rows.readRows(claim.sinkId());
   }
 
   private boolean isCurrent(List<WriterRows.Row> ownRows) throws SQLException, SinkException {
-    if (claim.ownershipContext().isEmpty()) {
+    if (!OwnershipChecks.isRecording(claim)) {
       return (claim.predecessors().isEmpty() && !options.keyOrder().keepsDeletedKeys())
           || location.hasProgress(claim);
     }
@@ -209,7 +209,7 @@ final class TableOwnership {
       throws SQLException, SinkException {
     KnownSinks knownSinks = fetchKnownSinks();
     Optional<JobRecord> job =
-        claim.ownershipContext().isEmpty()
+        !OwnershipChecks.isRecording(claim)
             ? Optional.empty()
             : Optional.of(OwnershipChecks.fetchJob(claim));
     TableWriters writers = new TableWriters(location, knownSinks);
@@ -471,11 +471,11 @@ final class TableOwnership {
 
   private void beginTransaction() throws SQLException {
     connection.setAutoCommit(false);
-    session.lockWriterRecords(location.table());
+    location.reader().lockWriterRecords(connection, location.table());
   }
 
   private KnownSinks fetchKnownSinks() throws SinkException {
-    return claim.ownershipContext().isPresent()
+    return OwnershipChecks.isRecording(claim)
         ? KnownSinks.fromCatalog(claim.ownershipContext().get().catalog().listJobs(), options)
         : KnownSinks.fromClaim(claim, options);
   }
