@@ -20,8 +20,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads bytes of local replicas. Whoever uses the bytes verifies them. */
 final class ReadService {
-  private static final int MAX_RANGE_COUNT = 65_536;
-
   private final BlobContext context;
   private final TaskExecutor executor;
   private final ByteBufAllocator allocator;
@@ -120,11 +118,11 @@ final class ReadService {
   /** Validates the ranges, and joins the adjacent ones. */
   private static List<Extent> mergeRanges(ReadBlobRequest request) {
     int rangeCount = request.getOffsetsCount();
-    if (rangeCount != request.getLengthsCount() || rangeCount > MAX_RANGE_COUNT) {
+    if (rangeCount != request.getLengthsCount() || rangeCount > BlobClient.MAX_EXTENT_COUNT) {
       throw new RpcException(
           ErrorCode.INVALID_ARGUMENT,
           "read has %d offsets and %d lengths; expected equal counts of at most %d"
-              .formatted(rangeCount, request.getLengthsCount(), MAX_RANGE_COUNT));
+              .formatted(rangeCount, request.getLengthsCount(), BlobClient.MAX_EXTENT_COUNT));
     }
     List<Extent> extents = new ArrayList<>();
     long totalBytes = 0;

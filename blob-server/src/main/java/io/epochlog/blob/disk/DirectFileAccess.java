@@ -27,6 +27,9 @@ final class DirectFileAccess implements FileAccess {
   private static final int STAGING_BYTES = HugePages.PAGE_BYTES;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
+  /** Reading through a gap of this size between two extents costs less than another request. */
+  private static final int MAX_GAP_BYTES = 64 << 10;
+
   /** A stack, so that the buffer most likely to be in a CPU cache is used next. */
   private final Deque<ByteBuffer> idleBuffers = new ConcurrentLinkedDeque<>();
 
@@ -55,22 +58,42 @@ final class DirectFileAccess implements FileAccess {
       throws IOException {
     ByteBuffer staging = acquireBuffer();
     try (FileChannel channel = FileChannel.open(file, READ, directOption)) {
-      for (Extent extent : extents) {
+      // The part of the file that is in the staging buffer.
+      long stagedStart = 0;
+      long stagedEnd = 0;
+      for (int index = 0; index < extents.size(); index++) {
+        Extent extent = extents.get(index);
         long offset = extent.offset();
         while (offset < extent.getEnd()) {
-          int skippedBytes = (int) (offset % BLOCK_BYTES);
-          int length = (int) Math.min(extent.getEnd() - offset, STAGING_BYTES - skippedBytes);
-          staging.clear().limit(alignUp(skippedBytes + length));
-          if (channel.read(staging, offset - skippedBytes) < skippedBytes + length) {
-            throw new EOFException(file + " ends before offset " + (offset + length));
+          if (offset < stagedStart || offset >= stagedEnd) {
+            stagedStart = offset - offset % BLOCK_BYTES;
+            long end = findReadEnd(extents, index, stagedStart + STAGING_BYTES);
+            staging.clear().limit(alignUp((int) (end - stagedStart)));
+            if (channel.read(staging, stagedStart) < end - stagedStart) {
+              throw new EOFException(file + " ends before offset " + end);
+            }
+            stagedEnd = end;
           }
-          destination.put(staging.slice(skippedBytes, length));
+          int length = (int) (Math.min(extent.getEnd(), stagedEnd) - offset);
+          destination.put(staging.slice((int) (offset - stagedStart), length));
           offset += length;
         }
       }
     } finally {
       idleBuffers.push(staging);
     }
+  }
+
+  /** Returns the end of a read of the extent at {@code index} and those that follow it closely. */
+  private static long findReadEnd(List<Extent> extents, int index, long maxEnd) {
+    long end = extents.get(index).getEnd();
+    for (Extent next : extents.subList(index + 1, extents.size())) {
+      if (next.offset() < end || next.offset() > end + MAX_GAP_BYTES || next.offset() >= maxEnd) {
+        break;
+      }
+      end = next.getEnd();
+    }
+    return Math.min(end, maxEnd);
   }
 
   private ByteBuffer acquireBuffer() {

@@ -11,6 +11,7 @@ import io.epochlog.core.id.BlobId;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
@@ -162,7 +163,10 @@ public final class RowInspector {
                   index.getBlockOffsets(block),
                   index.getBlockLengths(block),
                   index.getBlockChecksums(block)))
-          .ifPresent(frame -> decoder.decodeBlock(frame, 0, vnodes, rows));
+          .ifPresent(
+              frame ->
+                  decoder.decodeBlock(
+                      frame, 0, vnodes, ColumnSelection.selectAll(rows.getSchema()), rows));
       rows.setEpoch(new Epoch(segment.epoch()));
       addFirstSequences(index.getCounts());
       if (!visitor.visitRows(rows, index.getAbsoluteSequences())) {

@@ -32,6 +32,9 @@ public final class BlobClient {
   /** The most bytes that one read may request. It exceeds the largest frame. */
   public static final int MAX_READ_BYTES = 33 << 20;
 
+  /** The most extents that one read may request. It exceeds those of any partial frame. */
+  public static final int MAX_EXTENT_COUNT = 65_536;
+
   private final Endpoint endpoint;
   private final BlobClientOptions options;
   private final Map<String, NodeMonitor> monitorsByAddress = new HashMap<>();
@@ -87,7 +90,9 @@ public final class BlobClient {
    */
   public CompletableFuture<ByteBuf> readFrames(
       BlobId blobId, List<Replica> replicas, List<FrameRange> ranges, ReadPriority priority) {
-    if (ranges.size() > 1 && ranges.stream().mapToLong(FrameRange::length).sum() > MAX_READ_BYTES) {
+    if (ranges.size() > 1
+        && (ranges.stream().mapToLong(FrameRange::length).sum() > MAX_READ_BYTES
+            || ranges.stream().mapToInt(FrameRange::getExtentCount).sum() > MAX_EXTENT_COUNT)) {
       return readHalves(blobId, replicas, ranges, priority);
     }
     ReplicaRead read = new ReplicaRead(this, blobId, replicas, List.copyOf(ranges), priority);
@@ -165,9 +170,7 @@ public final class BlobClient {
   static Request createReadRequest(BlobId blobId, List<FrameRange> ranges, ReadPriority priority) {
     ReadBlobRequest.Builder read =
         ReadBlobRequest.newBuilder().setBlobId(blobId.value()).setPriority(priority);
-    for (FrameRange range : ranges) {
-      read.addOffsets(range.offset()).addLengths(range.length());
-    }
+    ranges.forEach(range -> range.addExtents(read));
     return Request.newBuilder().setReadBlob(read).build();
   }
 

@@ -159,7 +159,8 @@ public final class ActorWriter {
 
   private void encodeRows(RowBatch rows) {
     if (!rows.isEmpty()) {
-      List<BlockFrame> frames = writer.encoders.encodeRows(rows, tag, vnodes, nextSequences);
+      List<BlockFrame> frames =
+          writer.encoders.encodeRows(rows, tag, vnodes, nextSequences, writer.getFeatureLevel());
       writer.budget.recordFlush(
           bufferedBytes, frames.stream().mapToLong(Frame::getHeldBytes).sum());
       writer.submitBlocks(frames);

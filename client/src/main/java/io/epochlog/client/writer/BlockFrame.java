@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.core.block.BlockHeader;
 import io.epochlog.core.block.EncodedBlock;
 import io.epochlog.core.id.VnodeRange;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class BlockFrame extends Frame {
   final int checksum;
   final VnodeRange vnodes;
+  private ByteString layout;
   private ByteBuf bytes;
   private @Nullable BlockHeader header;
 
@@ -20,11 +22,16 @@ final class BlockFrame extends Frame {
     this.bytes = bytes;
     this.checksum = block.checksum();
     this.vnodes = block.header().getVnodeRange();
+    this.layout = ByteString.copyFrom(block.layout().duplicate());
     this.header = block.header();
   }
 
   BlockHeader getHeader() {
     return Objects.requireNonNull(header, "the frame has been released");
+  }
+
+  ByteString getLayout() {
+    return layout;
   }
 
   @Override
@@ -42,5 +49,6 @@ final class BlockFrame extends Frame {
     bytes.release();
     bytes = Unpooled.EMPTY_BUFFER;
     header = null;
+    layout = ByteString.EMPTY;
   }
 }

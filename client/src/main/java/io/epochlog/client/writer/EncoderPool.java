@@ -3,6 +3,7 @@ package io.epochlog.client.writer;
 import io.epochlog.core.block.BlockEncoder;
 import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.block.EncodedBlock;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.netty.buffer.ByteBuf;
@@ -39,11 +40,12 @@ final class EncoderPool {
 
   /** Returns frames that the caller releases, and advances {@code nextSequences}. */
   List<BlockFrame> encodeRows(
-      RowBatch rows, BlockTag tag, VnodeRange vnodes, long[] nextSequences) {
+      RowBatch rows, BlockTag tag, VnodeRange vnodes, long[] nextSequences, FeatureLevel level) {
     Deque<Encoder> pool =
         rows.getValueBytes() > maxOrdinaryBytes ? freeLargeEncoders : freeEncoders;
     Encoder free = pool.pollFirst();
     Encoder encoder = free != null ? free : new Encoder();
+    encoder.codec.setFeatureLevel(level);
     List<BlockFrame> frames = new ArrayList<>();
     for (EncodedBlock block :
         encoder.codec.encodeBlocks(rows, tag, vnodes, nextSequences, blockBytes)) {

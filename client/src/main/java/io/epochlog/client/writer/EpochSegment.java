@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.core.block.BlockHeader;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -14,12 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What the actors wrote between two barriers. Confined to the writer's loop. */
 final class EpochSegment {
+  /** Keeps the index of a very large segment within a frame. Its later blocks are read whole. */
+  private static final int MAX_LAYOUT_BYTES = 4 << 20;
+
   final long number;
   final List<Integer> endedActorIds = new ArrayList<>();
   private final VnodeRange vnodes;
   private final List<BlockFrame> blocks = new ArrayList<>();
   private final List<SplitOffset> changedOffsets = new ArrayList<>();
   private final SegmentReport.Builder report = SegmentReport.newBuilder();
+  private final List<ByteString> layouts = new ArrayList<>();
+  private long layoutBytes;
   private long[] rowCounts = new long[0];
   private long[] storedBytes = new long[0];
   private int segmentActorCount;
@@ -46,6 +52,8 @@ final class EpochSegment {
       storedBytes = new long[vnodes.getSize()];
     }
     blocks.add(block);
+    layoutBytes += block.getLayout().size();
+    layouts.add(layoutBytes <= MAX_LAYOUT_BYTES ? block.getLayout() : ByteString.EMPTY);
     BlockHeader header = block.getHeader();
     long frameBytes = block.getHeldBytes();
     long countedRows = 0;
@@ -89,7 +97,11 @@ final class EpochSegment {
     report.setCounts(counts).setOffsets(SplitOffset.packOffsets(changedOffsets));
     if (!blocks.isEmpty()) {
       SegmentIndex summary =
-          identity.toBuilder().setSegmentNumber(number).setCounts(report.getCounts()).build();
+          identity.toBuilder()
+              .setSegmentNumber(number)
+              .setCounts(report.getCounts())
+              .addAllBlockLayouts(layoutBytes > 0 ? layouts : List.of())
+              .build();
       index = new IndexFrame(summary, blocks);
     }
     return index;

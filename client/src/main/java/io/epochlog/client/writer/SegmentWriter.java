@@ -3,6 +3,7 @@ package io.epochlog.client.writer;
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
 import io.epochlog.core.block.BlockTag;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.VnodeRanges;
@@ -179,6 +180,10 @@ public final class SegmentWriter implements AutoCloseable {
       uploader.releaseFrames();
       drainSubmissions();
     }
+  }
+
+  FeatureLevel getFeatureLevel() {
+    return plan.featureLevel();
   }
 
   void submitBlocks(List<BlockFrame> blocks) {

@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
@@ -105,7 +106,8 @@ public final class StagingWriter implements AutoCloseable {
                 actors,
                 1,
                 List.of(),
-                opened.getBlobsList()),
+                opened.getBlobsList(),
+                FeatureLevel.fromNumber(opened.getFeatureLevel())),
             new SessionDriver());
     segments = session.getSegments();
     actor = segments.getActors().get(0);

@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
@@ -28,7 +29,8 @@ public record WriterPlan(
     List<Actor> actors,
     long firstSegmentNumber,
     List<Long> nextSequences,
-    List<BlobPlacement> firstBlobs) {
+    List<BlobPlacement> firstBlobs,
+    FeatureLevel featureLevel) {
   /** Rejects sequences that do not match the range. */
   public WriterPlan {
     if (!nextSequences.isEmpty() && nextSequences.size() != vnodes.getSize()) {
@@ -49,6 +51,7 @@ public record WriterPlan(
         assignment.getActorsList(),
         phase.getEpoch(),
         assignment.getNextSequencesList(),
-        List.of());
+        List.of(),
+        FeatureLevel.fromNumber(assignment.getFeatureLevel()));
   }
 }

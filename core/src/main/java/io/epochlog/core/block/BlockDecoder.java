@@ -5,6 +5,7 @@ import io.epochlog.core.frame.FrameType;
 import io.epochlog.core.frame.Frames;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnSelection;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -34,31 +35,68 @@ public final class BlockDecoder {
 
   /** Verifies the frame at {@code offset} and appends all its rows to {@code rows}. */
   public BlockHeader decodeBlock(ByteBuffer buffer, int offset, RowBatch rows) {
-    return decodeBlock(buffer, offset, ALL_VNODES, rows);
+    return decodeBlock(
+        buffer, offset, ALL_VNODES, ColumnSelection.selectAll(rows.getSchema()), rows);
   }
 
   /**
    * Verifies the frame at {@code offset} and appends the rows of {@code vnodes} to {@code rows},
    * with sequences relative to the segment. Columns added after the block was written are null.
    *
+   * @param rows a batch with the schema of {@code columns}
    * @return the header of the whole block
    */
-  public BlockHeader decodeBlock(ByteBuffer buffer, int offset, VnodeRange vnodes, RowBatch rows) {
+  public BlockHeader decodeBlock(
+      ByteBuffer buffer, int offset, VnodeRange vnodes, ColumnSelection columns, RowBatch rows) {
     ByteBuffer payload = Frames.readPayload(buffer, offset, FrameType.BLOCK);
+    try {
+      int maxLayoutBytes = BlockLayout.getMaxEncodedBytes(columns.getLogSchema().getColumnCount());
+      input.loadBytes(payload, 0, Math.min(payload.limit(), maxLayoutBytes));
+      BlockLayout layout = BlockLayout.readLayout(input, payload.limit());
+      return decodeRows(new Payload(payload, layout, columns, true), vnodes, rows);
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException("block at offset " + offset + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Like {@link #decodeBlock}, for the remaining bytes of {@code extents} of {@code frame}. */
+  public BlockHeader decodePartialBlock(
+      ByteBuffer extents, PartialFrame frame, VnodeRange vnodes, RowBatch rows) {
+    ByteBuffer payload = frame.verifyExtents(extents);
+    return decodeRows(
+        new Payload(payload, frame.getLayout(), frame.getColumns(), false), vnodes, rows);
+  }
+
+  /**
+   * A verified payload and the columns to decode from it.
+   *
+   * @param hasAllSections false if {@code bytes} has only the sections that {@code columns} need
+   */
+  private record Payload(
+      ByteBuffer bytes, BlockLayout layout, ColumnSelection columns, boolean hasAllSections) {}
+
+  private BlockHeader decodeRows(Payload payload, VnodeRange vnodes, RowBatch rows) {
     budget.beginBlock();
-    budget.chargeBytes(payload.limit());
-    input.loadBytes(payload, payload.limit());
+    budget.chargeBytes(payload.bytes().limit());
+    BlockLayout layout = payload.layout();
+    input.loadBytes(payload.bytes(), layout.getPrefixBytes(), layout.getSectionBytes(0));
     try {
       BlockHeader header = HeaderCodec.readHeader(input);
-      ByteReader.checkRange("schema id", header.schemaId(), 1, rows.getSchema().getColumnCount());
+      ByteReader.checkRange(
+          "schema id", header.schemaId(), 1, payload.columns().getLogSchema().getColumnCount());
       int fromIndex = countRowsBelow(header, vnodes.start());
       int toIndex = countRowsBelow(header, vnodes.end());
       if (fromIndex < toIndex) {
         budget.chargeBytes(
             (long) header.rowCount() * (rows.getFixedMemoryBytesPerRow() + SCRATCH_BYTES_PER_ROW));
         int firstRow = rows.reserveRows(header.rowCount());
-        columnDecoder.decodeColumns(header, rows, firstRow);
-        ByteReader.checkRange("count of trailing bytes", input.getRemainingBytes(), 0, 0);
+        columnDecoder.decodeOperations(rows.getOperationCodes(), firstRow, header.rowCount());
+        int decodedCount = decodeSections(payload, header, rows, firstRow);
+        for (int added = decodedCount; added < rows.getSchema().getColumnCount(); added++) {
+          for (int row = firstRow; row < firstRow + header.rowCount(); row++) {
+            rows.getColumn(added).setNull(row);
+          }
+        }
         storePositions(header, rows, firstRow);
         rows.commitRows(toIndex);
         if (fromIndex > 0) {
@@ -66,11 +104,44 @@ public final class BlockDecoder {
         }
       }
       return header;
-    } catch (CorruptDataException e) {
-      throw new CorruptDataException("block at offset " + offset + ": " + e.getMessage(), e);
     } finally {
       input.clear();
     }
+  }
+
+  /**
+   * Continues in the loaded first section, and returns the number of columns that it has filled.
+   */
+  private int decodeSections(Payload payload, BlockHeader header, RowBatch rows, int firstRow) {
+    BlockLayout layout = payload.layout();
+    ColumnSelection columns = payload.columns();
+    ByteReader.checkRange(
+        "schema id", header.schemaId(), 1, layout.getFirstColumn(layout.getSectionCount()));
+    int decodedCount = 0;
+    int offset = layout.getPrefixBytes();
+    for (int section = 0; section < layout.getSectionCount(); section++) {
+      if (!layout.isNeeded(section, columns)) {
+        offset += payload.hasAllSections() ? layout.getSectionBytes(section) : 0;
+        continue;
+      }
+      if (section > 0) {
+        input.loadBytes(payload.bytes(), offset, layout.getSectionBytes(section));
+      }
+      offset += layout.getSectionBytes(section);
+      int sectionEnd = Math.min(layout.getFirstColumn(section + 1), header.schemaId());
+      int selectedEnd = columns.findEndIndex(sectionEnd);
+      for (int column = layout.getFirstColumn(section); column < selectedEnd; column++) {
+        if (columns.isSelected(column)) {
+          columnDecoder.decodeColumn(header, rows.getColumn(decodedCount++), firstRow);
+        } else {
+          columnDecoder.skipColumn(header, columns.getLogSchema().getColumn(column).type());
+        }
+      }
+      if (selectedEnd == sectionEnd) {
+        ByteReader.checkRange("count of trailing bytes", input.getRemainingBytes(), 0, 0);
+      }
+    }
+    return decodedCount;
   }
 
   private static int countRowsBelow(BlockHeader header, int vnode) {

@@ -1,5 +1,6 @@
 package io.epochlog.core.block;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.frame.FrameHeader;
 import io.epochlog.core.frame.FrameType;
 import io.epochlog.core.frame.Frames;
@@ -14,8 +15,8 @@ import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
- * Encodes rows of any schema into block frames. The output depends only on the arguments. Not
- * thread-safe: it reuses scratch memory.
+ * Encodes rows of any schema into block frames. The output depends only on the arguments and the
+ * feature level. Not thread-safe: it reuses scratch memory.
  */
 public final class BlockEncoder {
   /** A larger {@code targetBlockBytes} counts as this value. */
@@ -26,6 +27,7 @@ public final class BlockEncoder {
   private final VnodeSorter sorter = new VnodeSorter();
   private final ColumnEncoder columnEncoder;
   private int[] blockRows = new int[0];
+  private FeatureLevel featureLevel = FeatureLevel.LATEST;
 
   /** Creates an encoder whose frames are heap buffers. */
   public BlockEncoder() {
@@ -43,6 +45,11 @@ public final class BlockEncoder {
   public BlockEncoder(IntFunction<ByteBuffer> allocator, Set<Encoding> encodings) {
     this.allocator = allocator;
     columnEncoder = new ColumnEncoder(output, encodings.stream().mapToInt(Encoding::getMask).sum());
+  }
+
+  /** Restricts later blocks to the formats of {@code level}. */
+  public void setFeatureLevel(FeatureLevel level) {
+    featureLevel = level;
   }
 
   /**
@@ -151,17 +158,30 @@ public final class BlockEncoder {
   private EncodedBlock encodeBlock(RowBatch rows, BlockHeader header) {
     try {
       HeaderCodec.writeHeader(header, output);
-      columnEncoder.encodeColumns(
-          rows,
-          new RowSelection(
-              blockRows, header.rowCount(), header.vnodeRowCounts(), sorter.wasAlreadySorted()));
-      int payloadBytes = output.getPosition();
+      int[] columnOffsets =
+          columnEncoder.encodeColumns(
+              rows,
+              new RowSelection(
+                  blockRows,
+                  header.rowCount(),
+                  header.vnodeRowCounts(),
+                  sorter.wasAlreadySorted()));
+      BlockLayout layout =
+          featureLevel.isAtLeast(FeatureLevel.V0_4)
+              ? BlockLayout.divideColumns(columnOffsets)
+              : BlockLayout.createUndivided(output.getPosition());
+      int payloadBytes = layout.getPrefixBytes() + output.getPosition();
       ByteBuffer frame = allocator.apply(Frames.HEADER_BYTES + payloadBytes);
       int offset = frame.position();
       frame.limit(offset + Frames.HEADER_BYTES + payloadBytes);
-      frame.put(offset + Frames.HEADER_BYTES, output.reserveBytes(0), 0, payloadBytes);
+      layout.writePayload(
+          output.reserveBytes(0), frame.slice(offset + Frames.HEADER_BYTES, payloadBytes));
       FrameHeader frameHeader = Frames.writeHeader(frame, offset, FrameType.BLOCK, payloadBytes);
-      return new EncodedBlock(frame, frameHeader.checksum(), header);
+      return new EncodedBlock(
+          frame,
+          frameHeader.checksum(),
+          header,
+          ByteBuffer.wrap(layout.isDivided() ? layout.getEncoded() : new byte[0]));
     } finally {
       output.clear();
     }

@@ -11,12 +11,14 @@ final class ByteReader {
   private int position;
   private int limit;
 
-  /** Replaces the input with a copy of the first {@code byteCount} bytes of {@code source}. */
-  void loadBytes(ByteBuffer source, int byteCount) {
+  /**
+   * Replaces the input with a copy of {@code byteCount} bytes at {@code offset} of {@code source}.
+   */
+  void loadBytes(ByteBuffer source, int offset, int byteCount) {
     if (data.length < byteCount + Long.BYTES) {
       data = new byte[byteCount + Long.BYTES + Math.min(byteCount, 1 << 16)];
     }
-    source.get(0, data, 0, byteCount);
+    source.get(offset, data, 0, byteCount);
     position = 0;
     limit = byteCount;
   }

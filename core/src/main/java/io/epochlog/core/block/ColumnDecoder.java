@@ -4,14 +4,25 @@ import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.ColumnType.Kind;
+import io.epochlog.core.schema.Schema;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /** Reverses {@link ColumnEncoder}. */
 final class ColumnDecoder {
+  private static final int MAX_RETAINED_COLUMN_BYTES = 128 << 10;
+
   private final ByteReader input;
   private final LongVectorPool pool = new LongVectorPool();
   private final LongVectorDecoder vectorDecoder;
   private final BytesDecoder bytesDecoder;
+
+  /** Targets for columns that are decoded only to find their end. */
+  private final Map<ColumnType, RowBatch> scratchByType = new HashMap<>();
 
   ColumnDecoder(ByteReader input, DecodeBudget budget) {
     this.input = input;
@@ -19,29 +30,10 @@ final class ColumnDecoder {
     bytesDecoder = new BytesDecoder(input, pool, vectorDecoder, budget);
   }
 
-  /** Fills the operations and columns of the rows that are reserved from {@code firstRow} on. */
-  void decodeColumns(BlockHeader header, RowBatch batch, int firstRow) {
+  /** Begins a block, and fills the operations of the reserved rows from {@code firstRow} on. */
+  void decodeOperations(byte[] operationCodes, int firstRow, int count) {
     pool.releaseLongVectors();
     bytesDecoder.beginBlock();
-    decodeOperations(batch.getOperationCodes(), firstRow, header.rowCount());
-    for (int columnIndex = 0; columnIndex < header.schemaId(); columnIndex++) {
-      pool.releaseLongVectors();
-      ColumnVector column = batch.getColumn(columnIndex);
-      try {
-        decodeColumn(column, firstRow, header.rowCount(), header.vnodeRowCounts());
-      } catch (CorruptDataException e) {
-        throw new CorruptDataException(
-            "column " + column.getDefinition() + ": " + e.getMessage(), e);
-      }
-    }
-    for (int added = header.schemaId(); added < batch.getSchema().getColumnCount(); added++) {
-      for (int row = firstRow; row < firstRow + header.rowCount(); row++) {
-        batch.getColumn(added).setNull(row);
-      }
-    }
-  }
-
-  private void decodeOperations(byte[] operationCodes, int firstRow, int count) {
     long[] values = pool.acquireLongVector(count);
     BitPacking.readPacked(input, values, 0, count);
     long bitUnion = 0;
@@ -52,7 +44,29 @@ final class ColumnDecoder {
     ByteReader.checkRange("union of operation codes", bitUnion, 0, Operation.DELETE.getCode());
   }
 
-  private void decodeColumn(ColumnVector column, int firstRow, int count, int[] vnodeRowCounts) {
+  /** Decodes the next column into the rows that are reserved from {@code firstRow} on. */
+  void decodeColumn(BlockHeader header, ColumnVector column, int firstRow) {
+    pool.releaseLongVectors();
+    try {
+      decodeValues(column, firstRow, header.rowCount(), header.vnodeRowCounts());
+    } catch (CorruptDataException e) {
+      throw new CorruptDataException("column " + column.getDefinition() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Advances past the next column. */
+  void skipColumn(BlockHeader header, ColumnType type) {
+    RowBatch scratch = scratchByType.remove(type);
+    if (scratch == null) {
+      scratch = new RowBatch(new Schema(List.of(new Column("unselected", type)), List.of()));
+    }
+    decodeColumn(header, scratch.getColumn(0), scratch.reserveRows(header.rowCount()));
+    if (scratch.getAllocatedBytes() <= MAX_RETAINED_COLUMN_BYTES) {
+      scratchByType.put(type, scratch);
+    }
+  }
+
+  private void decodeValues(ColumnVector column, int firstRow, int count, int[] vnodeRowCounts) {
     int presentCount = count - input.readCount("null count", 0, count);
     boolean hasNulls = presentCount < count;
     long[] flags = pool.acquireLongVector(hasNulls ? count : 0);

@@ -24,9 +24,12 @@ final class ColumnEncoder {
     bytesEncoder = new BytesEncoder(output, pool, vectorEncoder, dictionary);
   }
 
-  void encodeColumns(RowBatch batch, RowSelection selection) {
+  /** Returns the output position of each column, followed by that of the end. */
+  int[] encodeColumns(RowBatch batch, RowSelection selection) {
     pool.releaseLongVectors();
     encodeOperations(batch.getOperationCodes(), selection);
+    int[] offsets = new int[batch.getSchema().getColumnCount() + 1];
+    offsets[0] = output.getPosition();
     for (int columnIndex = 0; columnIndex < batch.getSchema().getColumnCount(); columnIndex++) {
       pool.releaseLongVectors();
       ColumnVector column = batch.getColumn(columnIndex);
@@ -34,7 +37,9 @@ final class ColumnEncoder {
       if (present.count() > 0) {
         encodeValues(column, present);
       }
+      offsets[columnIndex + 1] = output.getPosition();
     }
+    return offsets;
   }
 
   private void encodeOperations(byte[] operationCodes, RowSelection selection) {

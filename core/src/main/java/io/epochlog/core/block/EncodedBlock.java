@@ -7,5 +7,7 @@ import java.nio.ByteBuffer;
  *
  * @param frame the whole frame between position and limit, owned by the caller
  * @param checksum the checksum in the frame's header
+ * @param layout the positions of the columns, for {@link PartialFrame}; empty if the frame can only
+ *     be read whole
  */
-public record EncodedBlock(ByteBuffer frame, int checksum, BlockHeader header) {}
+public record EncodedBlock(ByteBuffer frame, int checksum, BlockHeader header, ByteBuffer layout) {}

@@ -7,14 +7,11 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import java.util.UUID;
 
-/** Writes and reads the {@link BlockHeader} at the start of a block's payload. */
+/** Writes and reads the {@link BlockHeader} at the start of a block's first section. */
 final class HeaderCodec {
-  private static final int FORMAT_VERSION = 1;
-
   private HeaderCodec() {}
 
   static void writeHeader(BlockHeader header, ByteWriter output) {
-    output.writeVarint(FORMAT_VERSION);
     output.writeWord(header.tag().logId().value().getMostSignificantBits());
     output.writeWord(header.tag().logId().value().getLeastSignificantBits());
     output.writeVarint(header.tag().generation().value());
@@ -37,11 +34,6 @@ final class HeaderCodec {
   }
 
   static BlockHeader readHeader(ByteReader input) {
-    long version = input.readVarint();
-    if (version != FORMAT_VERSION) {
-      throw new CorruptDataException(
-          "block format version is " + version + "; this release reads " + FORMAT_VERSION);
-    }
     LogId logId = new LogId(new UUID(input.readWord(), input.readWord()));
     BlockTag tag = new BlockTag(logId, new Generation(input.readVarint()), input.readVarint());
     int schemaId = input.readCount("schema id", 1, Schema.MAX_COLUMN_COUNT);

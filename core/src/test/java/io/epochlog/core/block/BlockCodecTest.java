@@ -202,6 +202,7 @@ class BlockCodecTest {
   @Test
   void rejectsExcessiveLengthsBeforeAllocating() {
     ByteWriter output = new ByteWriter();
+    output.writeVarint(1);
     HeaderCodec.writeHeader(
         new BlockHeader(TAG, 1, 60_000, new int[] {0}, new int[] {60_000}, new long[1]), output);
     BitPacking.writePacked(new long[1], 1, output);

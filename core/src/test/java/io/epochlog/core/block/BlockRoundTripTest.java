@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnSelection;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -58,7 +59,8 @@ class BlockRoundTripTest {
 
     decoded.clear();
     for (EncodedBlock block : BlockFixtures.encodeBlocks(rows, 20_000)) {
-      decoder.decodeBlock(block.frame(), 0, requested, decoded);
+      decoder.decodeBlock(
+          block.frame(), 0, requested, ColumnSelection.selectAll(RandomRows.ALL_TYPES), decoded);
     }
 
     assertThat(listRows(decoded)).isEqualTo(listSortedRows(rows, requested));
@@ -84,7 +86,7 @@ class BlockRoundTripTest {
     ByteWriter output = new ByteWriter();
     BitPacking.writePacked(values, count, output);
     ByteReader input = new ByteReader();
-    input.loadBytes(ByteBuffer.wrap(output.reserveBytes(0)), output.getPosition());
+    input.loadBytes(ByteBuffer.wrap(output.reserveBytes(0)), 0, output.getPosition());
 
     long[] unpacked = new long[count + 3];
     BitPacking.readPacked(input, unpacked, 3, count);

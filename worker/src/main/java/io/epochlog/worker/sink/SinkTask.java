@@ -2,6 +2,7 @@ package io.epochlog.worker.sink;
 
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.SinkTaskMessages;
@@ -65,7 +66,7 @@ record SinkTask(
 
   /** See {@link EpochStream#EpochStream}. */
   EpochStream openStream(StreamRange range, Runnable onChange) {
-    return new EpochStream(log, schema, range, onChange);
+    return new EpochStream(log, ColumnSelection.selectAll(schema), range, onChange);
   }
 
   /** Sends a report of this worker. */

@@ -1,5 +1,6 @@
 package io.epochlog.worker.sink;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.core.block.BlockEncoder;
 import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.block.EncodedBlock;
@@ -111,6 +112,7 @@ final class ScriptedLog {
           .addBlockLengths(block.frame().remaining())
           .addBlockChecksums(block.checksum())
           .addBlockVnodeStarts(block.header().getVnodeRange().start())
+          .addBlockLayouts(ByteString.copyFrom(block.layout()))
           .addBlockVnodeEnds(block.header().getVnodeRange().end());
       appendFrame(blob, block.frame());
     }

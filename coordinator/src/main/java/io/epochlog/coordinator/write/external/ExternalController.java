@@ -170,6 +170,7 @@ public final class ExternalController {
                 OpenWriterResponse.newBuilder()
                     .setAttempt(result.getAttempt())
                     .addAllBlobs(placements)
+                    .setFeatureLevel(term.getState().getFeatureLevel().getNumber())
                     .build());
   }
 

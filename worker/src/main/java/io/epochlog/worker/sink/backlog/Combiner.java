@@ -6,6 +6,7 @@ import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.sink.stream.DecodeStep;
@@ -183,7 +184,9 @@ public final class Combiner {
       long lastEpoch = failedEpochs == null ? Long.MAX_VALUE : failedEpochs.first() - 1;
       StreamRange range =
           backlog.describeRows(passes.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
-      stream = new EpochStream(log, kind.schema(), range, () -> onChange.accept(0));
+      stream =
+          new EpochStream(
+              log, ColumnSelection.selectAll(kind.schema()), range, () -> onChange.accept(0));
     }
     if (runningStep != null || (full && stream.isAtBoundary())) {
       stream.fetchAhead();

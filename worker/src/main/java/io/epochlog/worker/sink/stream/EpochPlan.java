@@ -17,6 +17,9 @@ final class EpochPlan {
   EpochCounts counts;
   long blockBytes;
 
+  /** The heap that the plans of partial reads take. */
+  long partialFrameBytes;
+
   /** The rows that the consumer does not hold. */
   long rowCount;
 
@@ -53,7 +56,8 @@ final class EpochPlan {
 
   long estimateMemoryBytes() {
     return (long) counts.entryCount * EpochCounts.BYTES_PER_ENTRY
-        + (2L + blocks.size()) * BYTES_PER_OBJECT;
+        + (2L + blocks.size()) * BYTES_PER_OBJECT
+        + partialFrameBytes;
   }
 
   private long countRows(int vnode) {

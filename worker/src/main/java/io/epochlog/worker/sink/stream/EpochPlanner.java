@@ -3,14 +3,19 @@ package io.epochlog.worker.sink.stream;
 import io.epochlog.client.blob.FrameRange;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.block.BlockTag;
+import io.epochlog.core.block.PartialFrame;
+import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.VnodeCounts;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +31,7 @@ final class EpochPlanner {
   private final List<VnodeProgress> sinkProgress;
   private final long highestSinkEpoch;
   private final StreamRange range;
+  private final ColumnSelection columns;
   private long blockCount;
 
   /** The epoch whose segments are being added, which may take several windows. */
@@ -38,7 +44,8 @@ final class EpochPlanner {
   private final long[] openStoredBytes;
 
   /** Throws {@link SinkTaskFailure} if the consumer is behind the start of {@code range}. */
-  EpochPlanner(LogId logId, StreamRange range) {
+  EpochPlanner(LogId logId, StreamRange range, ColumnSelection columns) {
+    this.columns = columns;
     this.range = range;
     this.logId = logId;
     this.position = new LogPosition(range.start());
@@ -111,11 +118,7 @@ final class EpochPlanner {
       VnodeRange blockVnodes =
           new VnodeRange(index.getBlockVnodeStarts(block), index.getBlockVnodeEnds(block));
       if (blockVnodes.contains(pendingVnodes.nextSetBit(blockVnodes.start()))) {
-        FrameRange frame =
-            new FrameRange(
-                index.getBlockOffsets(block),
-                index.getBlockLengths(block),
-                index.getBlockChecksums(block));
+        FrameRange frame = planRead(plan, index, block);
         StoredBlob blob = blobs.apply(index.getBlockBlobIds(block));
         plan.blocks.add(new PlannedBlock(blockCount++, plan, tag, blockVnodes, blob, frame));
         plan.blockBytes += frame.length();
@@ -126,6 +129,29 @@ final class EpochPlanner {
           "the index of epoch %d counts rows of vnodes %s and lists no block for them"
               .formatted(plan.epoch, vnodes));
     }
+  }
+
+  /** Returns the bytes of a block that have the selected columns. */
+  private FrameRange planRead(EpochPlan plan, SegmentIndex index, int block) {
+    long offset = index.getBlockOffsets(block);
+    int length = index.getBlockLengths(block);
+    int checksum = index.getBlockChecksums(block);
+    Optional<PartialFrame> partialFrame = Optional.empty();
+    if (block < index.getBlockLayoutsCount()) {
+      ByteBuffer layout = index.getBlockLayouts(block).asReadOnlyByteBuffer();
+      try {
+        partialFrame = PartialFrame.selectSections(layout, length, checksum, columns);
+      } catch (CorruptDataException failure) {
+        throw SinkTaskFailure.createStopped(
+            "the index of epoch %d has an invalid layout for block %d: %s"
+                .formatted(plan.epoch, block, failure.getMessage()));
+      }
+    }
+    if (partialFrame.isEmpty()) {
+      return new FrameRange(offset, length, checksum);
+    }
+    plan.partialFrameBytes += partialFrame.get().estimateMemoryBytes();
+    return new FrameRange(offset, partialFrame.get());
   }
 
   /** Moves the open counts into {@code plan}, and advances the position past its epoch. */

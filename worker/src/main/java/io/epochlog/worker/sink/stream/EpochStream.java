@@ -2,7 +2,7 @@ package io.epochlog.worker.sink.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochlog.core.schema.Schema;
+import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
@@ -50,11 +50,13 @@ public final class EpochStream {
   /**
    * Opens a stream, which starts reading with the first {@link #takeStep}.
    *
+   * @param columns the columns to fetch and decode, whose schema the rows have
    * @param onChange runs when a step may have become available, or the scan has failed
    * @throws SinkTaskFailure if the consumer's rows contradict the start of {@code range}
    */
-  public EpochStream(SinkTaskClient log, Schema schema, StreamRange range, Runnable onChange) {
-    EpochPlanner planner = new EpochPlanner(log.getLogId(), range);
+  public EpochStream(
+      SinkTaskClient log, ColumnSelection columns, StreamRange range, Runnable onChange) {
+    EpochPlanner planner = new EpochPlanner(log.getLogId(), range, columns);
     this.log = log;
     this.onChange = onChange;
     context = log.getContext();
@@ -63,7 +65,7 @@ public final class EpochStream {
     fetcher = new FrameFetcher(log, admission);
     prefetcher = new BlockPrefetcher(log, fetcher, onChange);
     scanner = new LogScanner(log, fetcher, planner, this::addEpoch, onChange);
-    decoder = new RowDecoder(schema, context.options().batchBytes(), range.held());
+    decoder = new RowDecoder(columns, context.options().batchBytes(), range.held());
     decodeMemory = new DecodeMemory(context.memory(), log.getSinkId(), onChange);
     position = new LogPosition(range.start());
     nextVnode = position.getVnodes().start();

@@ -7,11 +7,14 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.block.BlockHeader;
 import io.epochlog.core.block.BlockTag;
+import io.epochlog.core.block.PartialFrame;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.core.schema.Schema;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class RowDecoder {
   /** A batch that a large row has grown beyond this size is not kept. */
   private static final long MAX_RETAINED_BATCH_BYTES = 8 << 20;
 
+  private final ColumnSelection columns;
   private final Schema schema;
   private final long batchBytes;
   private final int firstVnode;
@@ -44,8 +48,9 @@ final class RowDecoder {
   /** The rows of the next block that earlier calls have passed on. */
   private int passedRowCount;
 
-  RowDecoder(Schema schema, long batchBytes, List<VnodeProgress> held) {
-    this.schema = schema;
+  RowDecoder(ColumnSelection columns, long batchBytes, List<VnodeProgress> held) {
+    this.columns = columns;
+    this.schema = columns.getSchema();
     this.batchBytes = batchBytes;
     this.firstVnode = held.getFirst().vnode();
     this.nextSequences = held.stream().mapToLong(VnodeProgress::nextSequence).toArray();
@@ -140,7 +145,12 @@ final class RowDecoder {
     decoder.setMemoryLimit(blockLimitBytes);
     BlockHeader header;
     try {
-      header = decoder.decodeBlock(Objects.requireNonNull(block.frame), 0, vnodes, rows);
+      ByteBuffer frame = Objects.requireNonNull(block.frame);
+      PartialFrame partialFrame = block.range.partialFrame();
+      header =
+          partialFrame == null
+              ? decoder.decodeBlock(frame, 0, vnodes, columns, rows)
+              : decoder.decodePartialBlock(frame, partialFrame, vnodes, rows);
     } catch (CorruptDataException failure) {
       throw createBlockFailure(block, String.valueOf(failure.getMessage()));
     }
