@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Test;
 
 @Tag("slow")
 class MetadataBudgetTest {
-  private static final long SMALL_LIMIT_BYTES = 2 << 20;
+  /** Holds one job and about 280 blobs. */
+private static final long SMALL_LIMIT_BYTES = 640 << 10;
 
   @Test
   void refusesAJobBeyondTheLimitUntilAnotherIsDropped() {
@@ -118,7 +119,7 @@ class MetadataBudgetTest {
         .getJobBuilder()
         .setRetentionMs(Duration.ofHours(36).toMillis());
 
-    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 33.4 MiB");
+    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 32.0 MiB");
   }
 
   @Test

@@ -1,58 +1,199 @@
 package io.epochlog.coordinator.state;
 
+import static io.epochlog.coordinator.state.CheckpointChunk.packRecords;
+import static io.epochlog.coordinator.state.CheckpointChunk.unpackRecords;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.RecordCompletion;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.CheckpointRecord;
-import java.util.Collections;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedCollection;
-import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
-/** The most recent completed checkpoints of a log. */
+/**
+ * The most recent completed checkpoints of a log. The newest are objects, and the others are packed
+ * into immutable chunks. Epochs alone decide where a chunk ends, so all members have equal chunks.
+ */
 public final class CheckpointHistory {
   /** The number of checkpoints that are kept. */
   public static final int CAPACITY = 10_000;
 
-  private final NavigableMap<Long, CheckpointRecord> records = new TreeMap<>();
+  private static final int EPOCHS_PER_CHUNK = 64;
 
-  CheckpointHistory(List<CheckpointRecord> stored) {
-    stored.forEach(this::addRecord);
+  private final List<CheckpointChunk> chunks = new ArrayList<>();
+  private final List<CheckpointRecord> recentRecords = new ArrayList<>();
+
+  /** The records below this index are evicted, although the first chunk may still hold them. */
+  private long firstIndex;
+
+  private long firstRecentIndex;
+
+  CheckpointHistory(LogRecord stored) {
+    for (ByteString bytes : stored.getPackedHistoryList()) {
+      List<CheckpointRecord> records = unpackRecords(bytes);
+      chunks.add(new CheckpointChunk(firstRecentIndex, records.getLast().getEpoch(), bytes));
+      firstRecentIndex += records.size();
+    }
+    stored.getHistoryList().forEach(this::addRecord);
   }
 
-  /** Returns a view of the checkpoints after {@code epoch}, oldest first. */
+  /** Returns a record with only the history. It shares the chunks, so it is cheap to create. */
+  LogRecord toRecord() {
+    LogRecord.Builder record = LogRecord.newBuilder().addAllHistory(recentRecords);
+    for (CheckpointChunk chunk : chunks) {
+      record.addPackedHistory(removeEvictedRecords(chunk).bytes());
+    }
+    return record.build();
+  }
+
+  /** Converts the result of {@link #toRecord} to the format of feature levels below 0.4. */
+  static LogRecord unpackHistory(LogRecord packed) {
+    LogRecord.Builder record = LogRecord.newBuilder();
+    packed.getPackedHistoryList().forEach(bytes -> record.addAllHistory(unpackRecords(bytes)));
+    return record.addAllHistory(packed.getHistoryList()).build();
+  }
+
+  /** Returns the checkpoints after {@code epoch}, oldest first, valid until the history changes. */
   public SequencedCollection<CheckpointRecord> getRecordsAfter(Epoch epoch) {
-    return Collections.unmodifiableSequencedCollection(
-        records.tailMap(epoch.value(), false).sequencedValues());
+    return new RecordView(findIndexAfter(epoch.value()));
   }
 
   /** Returns the last checkpoint, if there is one. */
   public Optional<CheckpointRecord> findLastRecord() {
-    return Optional.ofNullable(records.lastEntry()).map(Map.Entry::getValue);
+    return recentRecords.isEmpty() ? Optional.empty() : Optional.of(recentRecords.getLast());
   }
 
   /** Returns whether the checkpoint that follows {@code epoch} may have been evicted. */
   public boolean isEvictedAfter(Epoch epoch) {
-    return records.size() == CAPACITY && records.firstKey() > epoch.value() + 1;
+    return getRecordCount() == CAPACITY && findIndexAfter(epoch.value() + 1) == firstIndex;
   }
 
   int getRecordCount() {
-    return records.size();
+    return (int) (getEndIndex() - firstIndex);
   }
 
   void addRecord(CheckpointRecord checkpoint) {
-    records.put(checkpoint.getEpoch(), checkpoint);
-    if (records.size() > CAPACITY) {
-      records.pollFirstEntry();
+    recentRecords.add(checkpoint);
+    while (getChunkNumber(recentRecords.getFirst()) < getChunkNumber(checkpoint) - 1) {
+      int count =
+          countThrough(
+              recentRecords,
+              CheckpointHistory::getChunkNumber,
+              getChunkNumber(recentRecords.getFirst()));
+      List<CheckpointRecord> oldest = recentRecords.subList(0, count);
+      chunks.add(packRecords(firstRecentIndex, oldest));
+      firstRecentIndex += count;
+      oldest.clear();
+    }
+    firstIndex = Math.max(firstIndex, getEndIndex() - CAPACITY);
+    if (chunks.size() > 1 && chunks.get(1).firstIndex() <= firstIndex) {
+      chunks.removeFirst();
     }
   }
 
   void recordCompletion(RecordCompletion completion) {
-    records.computeIfPresent(
-        completion.getEpoch(),
-        (_, checkpoint) ->
-            checkpoint.toBuilder().setCompletedAtMs(completion.getCompletedAtMs()).build());
+    int chunkIndex = countThrough(chunks, CheckpointChunk::lastEpoch, completion.getEpoch() - 1);
+    if (chunkIndex == chunks.size()) {
+      setCompletionTime(recentRecords, completion);
+    } else {
+      CheckpointChunk chunk = chunks.get(chunkIndex);
+      List<CheckpointRecord> records = unpackRecords(chunk.bytes());
+      setCompletionTime(records, completion);
+      chunks.set(chunkIndex, packRecords(chunk.firstIndex(), records));
+    }
+  }
+
+  private static void setCompletionTime(
+      List<CheckpointRecord> records, RecordCompletion completion) {
+    int index = countThrough(records, CheckpointRecord::getEpoch, completion.getEpoch()) - 1;
+    if (index >= 0 && records.get(index).getEpoch() == completion.getEpoch()) {
+      records.set(
+          index,
+          records.get(index).toBuilder().setCompletedAtMs(completion.getCompletedAtMs()).build());
+    }
+  }
+
+  private CheckpointChunk removeEvictedRecords(CheckpointChunk chunk) {
+    if (chunk.firstIndex() >= firstIndex) {
+      return chunk;
+    }
+    List<CheckpointRecord> records = unpackRecords(chunk.bytes());
+    return packRecords(
+        firstIndex, records.subList((int) (firstIndex - chunk.firstIndex()), records.size()));
+  }
+
+  private long getEndIndex() {
+    return firstRecentIndex + recentRecords.size();
+  }
+
+  private long findIndexAfter(long epoch) {
+    if (epoch <= 0) {
+      return firstIndex;
+    }
+    int chunkIndex = countThrough(chunks, CheckpointChunk::lastEpoch, epoch);
+    if (chunkIndex == chunks.size()) {
+      return firstRecentIndex + countThrough(recentRecords, CheckpointRecord::getEpoch, epoch);
+    }
+    CheckpointChunk chunk = chunks.get(chunkIndex);
+    return Math.max(
+        firstIndex,
+        chunk.firstIndex()
+            + countThrough(unpackRecords(chunk.bytes()), CheckpointRecord::getEpoch, epoch));
+  }
+
+  private static long getChunkNumber(CheckpointRecord record) {
+    return record.getEpoch() / EPOCHS_PER_CHUNK;
+  }
+
+  /** Counts the elements whose {@code key}, by which they are sorted, is at most {@code maxKey}. */
+  private static <T> int countThrough(List<T> elements, ToLongFunction<T> key, long maxKey) {
+    int low = 0;
+    int high = elements.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (key.applyAsLong(elements.get(middle)) <= maxKey) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The records from {@code startIndex} on. It unpacks one chunk at a time. */
+  private final class RecordView extends AbstractList<CheckpointRecord> {
+    private final long startIndex;
+    private List<CheckpointRecord> unpackedRecords = List.of();
+    private long firstUnpackedIndex;
+
+    RecordView(long startIndex) {
+      this.startIndex = startIndex;
+    }
+
+    @Override
+    public int size() {
+      return (int) (getEndIndex() - startIndex);
+    }
+
+    @Override
+    public CheckpointRecord get(int offset) {
+      long index = startIndex + Objects.checkIndex(offset, size());
+      if (index >= firstRecentIndex) {
+        return recentRecords.get((int) (index - firstRecentIndex));
+      }
+      if (index < firstUnpackedIndex || index >= firstUnpackedIndex + unpackedRecords.size()) {
+        CheckpointChunk chunk =
+            chunks.get(countThrough(chunks, CheckpointChunk::firstIndex, index) - 1);
+        unpackedRecords = unpackRecords(chunk.bytes());
+        firstUnpackedIndex = chunk.firstIndex();
+      }
+      return unpackedRecords.get((int) (index - firstUnpackedIndex));
+    }
   }
 }

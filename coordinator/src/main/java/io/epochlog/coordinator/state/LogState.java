@@ -56,7 +56,7 @@ public final class LogState {
             stored.getSplitRangeCount(),
             stored.getSplitsList());
     saved = new VnodeCounters(stored.getNextSequencesList(), stored.getStoredBytesList());
-    history = new CheckpointHistory(stored.getHistoryList());
+    history = new CheckpointHistory(stored);
     attempts = new AttemptTable(stored.getAttemptsList());
     chains = new CheckpointChains(stored.getChains());
     stored.getSinksList().forEach(sink -> sinksById.put(sink.getSinkId(), new SinkState(sink)));
@@ -67,6 +67,7 @@ public final class LogState {
     nextDueAtMillis = stored.getNextDueAtMs();
   }
 
+  /** Omits the history, which has its own {@link CheckpointHistory#toRecord}. */
   LogRecord toRecord() {
     return LogRecord.newBuilder()
         .setLogId(id.toString())
@@ -83,7 +84,6 @@ public final class LogState {
         .addAllNextSequences(saved.getSequences(getAllVnodes()))
         .addAllStoredBytes(saved.getStoredByteCounts(getAllVnodes()))
         .addAllSinks(getSinks().stream().map(SinkState::toRecord).toList())
-        .addAllHistory(history.getRecordsAfter(new Epoch(0)))
         .addAllAttempts(attempts.toRecords())
         .setChains(chains.toRecord())
         .build();

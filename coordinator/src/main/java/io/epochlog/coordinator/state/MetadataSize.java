@@ -18,7 +18,10 @@ public final class MetadataSize {
   private static final int BYTES_PER_JOB = 32 << 10;
   private static final int BYTES_PER_VNODE = 24;
   private static final int BYTES_PER_SINK_VNODE = 96;
-  private static final int BYTES_PER_CHECKPOINT = 170;
+
+  /** A packed checkpoint has 12 to 25 bytes. Snapshots share it with the state. */
+  private static final int BYTES_PER_CHECKPOINT = 26;
+
   private static final int BYTES_PER_ACTOR = 512;
   private static final int BYTES_PER_SPLIT = 130;
 

@@ -17,27 +17,43 @@ import java.util.List;
 final class SnapshotCodec {
   private static final int MAX_FORMAT_VERSION = FeatureLevel.LATEST.getNumber();
 
+  /** Two parts of one {@link LogRecord}. */
+  private record CapturedLog(ByteString withoutHistory, LogRecord history) {
+    /** Concatenated protobuf messages parse as their merge. */
+    ByteString serializeRecord(FeatureLevel level) throws IOException {
+      return level.isAtLeast(FeatureLevel.V0_4)
+          ? withoutHistory.concat(history.toByteString())
+          : CheckpointHistory.unpackHistory(history).toBuilder()
+              .mergeFrom(withoutHistory)
+              .build()
+              .toByteString();
+    }
+  }
+
   private SnapshotCodec() {}
 
   /**
-   * Copies only references to the immutable blob records, so that a large backlog is cheap. Each
-   * log is serialized at once, because its parsed record is larger than its state.
+   * Copies only references to the immutable blob records and histories, so that a large backlog is
+   * cheap. Each log is serialized at once, because its parsed record is larger than its state.
    */
   static ReplicatedStateMachine.Snapshot captureSnapshot(ClusterState state) {
     SnapshotHeader header = state.createHeader().build();
-    List<ByteString> logs =
-        state.getLogs().stream().map(log -> log.toRecord().toByteString()).toList();
+    List<CapturedLog> logs =
+        state.getLogs().stream()
+            .map(log -> new CapturedLog(log.toRecord().toByteString(), log.getHistory().toRecord()))
+            .toList();
+    FeatureLevel level = state.getFeatureLevel();
     List<BlobRecord> blobs = new ArrayList<>(state.getBlobs().getBlobsAfter(0));
     return output -> {
       header.writeDelimitedTo(output);
-      CodedOutputStream logOutput = CodedOutputStream.newInstance(output);
-      for (ByteString log : logs) {
-        logOutput.writeBytesNoTag(log);
+      CodedOutputStream records = CodedOutputStream.newInstance(output);
+      for (CapturedLog log : logs) {
+        records.writeBytesNoTag(log.serializeRecord(level));
       }
-      logOutput.flush();
       for (BlobRecord blob : blobs) {
-        blob.writeDelimitedTo(output);
+        records.writeMessageNoTag(blob);
       }
+      records.flush();
     };
   }
 
