@@ -123,6 +123,7 @@ final class HeartbeatSender {
         watermarks.setWatermark(response.getCheckpointWatermark());
       }
       maintainer.applyCommands(response.getDeleteBlobIdsList(), response.getRepairsList());
+      response.getTruncationsList().forEach(maintainer::truncateReplica);
     } else {
       return ("the coordinator has metadata id %s and this disk belongs to %s, so its commands are"
               + " ignored; restore the coordinators' data directories, or correct this node's"

@@ -53,8 +53,12 @@ final class Inventory {
   }
 
   void extendReplica(LocalReplica replica, long byteCount) {
-    replica.setLength(replica.getLength() + byteCount);
-    usedBytes += byteCount;
+    resizeReplica(replica, replica.getLength() + byteCount);
+  }
+
+  void resizeReplica(LocalReplica replica, long length) {
+    usedBytes += length - replica.getLength();
+    replica.setLength(length);
     markChanged(replica.getId());
   }
 

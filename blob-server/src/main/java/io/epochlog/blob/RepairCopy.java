@@ -65,6 +65,14 @@ final class RepairCopy {
     return result;
   }
 
+  static RpcException createWithdrawalError() {
+    return new RpcException(ErrorCode.FAILED_PRECONDITION, "task was withdrawn");
+  }
+
+  long getLength() {
+    return length;
+  }
+
   void cancel() {
     cancelled = true;
   }
@@ -75,7 +83,7 @@ final class RepairCopy {
 
   private void copyChunk(BlobDisk.Writer writer) {
     if (cancelled) {
-      closeWriter(writer, new RpcException(ErrorCode.FAILED_PRECONDITION, "task was withdrawn"));
+      closeWriter(writer, createWithdrawalError());
     } else if (copiedBytes == length) {
       closeWriter(writer, null);
     } else if (chunkFailures.size() == sources.size()) {
@@ -86,7 +94,10 @@ final class RepairCopy {
               + String.join("; ", chunkFailures);
       closeWriter(writer, new RpcException(ErrorCode.DATA_CORRUPT, message));
     } else {
-      pacer.scheduleChunk(priority, () -> transferChunk(writer));
+      pacer.scheduleChunk(
+          priority,
+          Math.min(length - copiedBytes, context.options().maintenance().chunkBytes()),
+          () -> transferChunk(writer));
     }
   }
 

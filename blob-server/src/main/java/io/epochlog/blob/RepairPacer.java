@@ -5,14 +5,17 @@ import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.proto.RepairPriority;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**
  * Keeps a node's copies from delaying appends. While the node takes appends, it copies one chunk at
- * a time, and none around a barrier. Where it cannot avoid the barriers, and for a blob that lacks
- * no replica, it also pauses for as long as each chunk took. A busy disk, link or source therefore
- * slows the copies, with no configured rate. See journal/decisions/zones.md.
+ * a time, or several small ones, and none around a barrier. Where it cannot avoid the barriers, and
+ * for a blob that lacks no replica, it also pauses for as long as each chunk took. A busy disk,
+ * link or source therefore slows the copies, with no configured rate. See
+ * journal/decisions/zones.md.
  */
 final class RepairPacer {
   /** One read and write of a copy. */
@@ -27,6 +30,7 @@ final class RepairPacer {
   /** A chunk that takes longer waits for a failed source, and must not hold up the other copies. */
   private static final Duration MAX_CHUNK_DURATION = Duration.ofMillis(250);
 
+  private static final long MAX_TURN_BYTES = 1 << 20;
   private static final long ANNOUNCEMENT_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final EventLoop loop;
@@ -36,6 +40,10 @@ final class RepairPacer {
   /** Completes when the last admitted chunk and its pause have ended. */
   private CompletableFuture<Void> lastTurn = CompletableFuture.completedFuture(null);
 
+  /** The chunks of the last turn, until it starts. */
+  private List<Chunk> waitingChunks = new ArrayList<>();
+
+  private long waitingBytes;
   private long copiedChunkCount;
   private long lastCoveredBarrierNanos;
   private long lastUncoveredBarrierNanos;
@@ -59,19 +67,27 @@ final class RepairPacer {
   }
 
   /** Starts the copy of {@code chunk} in its turn. */
-  void scheduleChunk(RepairPriority priority, Chunk chunk) {
+  void scheduleChunk(RepairPriority priority, long byteCount, Chunk chunk) {
     if (priority == RepairPriority.LAST_REPLICA
         || loop.getNanoTime() - lastAppendNanos.getAsLong() > INGEST_WINDOW_NANOS) {
       startChunk(chunk);
       return;
     }
+    if (!waitingChunks.isEmpty() && waitingBytes + byteCount <= MAX_TURN_BYTES) {
+      waitingChunks.add(chunk);
+      waitingBytes += byteCount;
+      return;
+    }
+    List<Chunk> chunks = new ArrayList<>(List.of(chunk));
+    waitingChunks = chunks;
+    waitingBytes = byteCount;
     int pauseFactor =
         (priority == RepairPriority.MOVED_REPLICA ? 1 : 0) + (areBarriersCovered() ? 0 : 1);
     CompletableFuture<Void> previousTurn = lastTurn;
     CompletableFuture<Void> turn = new CompletableFuture<>();
     lastTurn = turn;
     previousTurn.thenRun(
-        () -> loop.execute(() -> runTurn(chunk, pauseFactor, () -> turn.complete(null))));
+        () -> loop.execute(() -> runTurn(chunks, pauseFactor, () -> turn.complete(null))));
   }
 
   long getCopiedChunkCount() {
@@ -89,16 +105,19 @@ final class RepairPacer {
     return chunk.startCopy().thenRun(() -> copiedChunkCount++);
   }
 
-  private void runTurn(Chunk chunk, int pauseFactor, Runnable endTurn) {
+  private void runTurn(List<Chunk> chunks, int pauseFactor, Runnable endTurn) {
     long startNanos = loop.getNanoTime();
     long pauseNanos = barrierPause.getRemainingNanos(startNanos);
     if (pauseNanos > 0) {
-      loop.schedule(Duration.ofNanos(pauseNanos), () -> runTurn(chunk, pauseFactor, endTurn));
+      loop.schedule(Duration.ofNanos(pauseNanos), () -> runTurn(chunks, pauseFactor, endTurn));
       return;
     }
     ScheduledTask timeout =
         loop.schedule(MAX_CHUNK_DURATION.multipliedBy(1L + pauseFactor), endTurn);
-    startChunk(chunk)
+    List<Chunk> started = List.copyOf(chunks);
+    chunks.clear();
+    CompletableFuture.allOf(
+            started.stream().map(this::startChunk).toArray(CompletableFuture[]::new))
         .whenComplete(
             (_, _) ->
                 loop.schedule(

@@ -13,6 +13,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.ReplicaLength;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,13 +24,23 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out the coordinator's deletions and repairs. Both are repeated until reported done. */
+/**
+ * Carries out the coordinator's deletions, truncations and repairs. All are repeated until reported
+ * done.
+ */
 final class ReplicaMaintainer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintainer.class);
   private static final int RETRY_HEARTBEAT_COUNT = 8;
+
+  /** Small blobs wait mostly for fsyncs, so this many can share the slot of one large copy. */
+  private static final int MAX_COPIES_PER_SLOT = 8;
+
+  /** A complete copy that waits for its rename. */
+  private record Replacement(BlobId id, RepairCopy copy, CompletableFuture<Void> result) {}
 
   private final BlobContext context;
   private final AppendService appends;
@@ -46,6 +57,8 @@ final class ReplicaMaintainer {
   private final Map<BlobId, ErrorCode> recentFailures = new LinkedHashMap<>();
   private final SequencedMap<BlobId, RepairTask> waitingTasks = new LinkedHashMap<>();
   private final Map<BlobId, RepairCopy> runningCopies = new LinkedHashMap<>();
+  private final List<Replacement> waitingReplacements = new ArrayList<>();
+  private boolean isCommitting;
 
   ReplicaMaintainer(
       BlobContext context,
@@ -61,7 +74,9 @@ final class ReplicaMaintainer {
     this.client = client;
     this.pacer = new RepairPacer(context.loop(), appends::getLastAppendNanos);
     this.copyExecutor =
-        runtime.createExecutor("blob-repair", context.options().maintenance().repairConcurrency());
+        runtime.createExecutor(
+            "blob-repair",
+            MAX_COPIES_PER_SLOT * context.options().maintenance().repairConcurrency());
     this.directoryExecutor = runtime.createExecutor("blob-directory", 1);
   }
 
@@ -78,6 +93,12 @@ final class ReplicaMaintainer {
         });
     deleteIds.forEach(id -> deleteReplica(new BlobId(id)));
     startRepairs();
+  }
+
+  /** Frees the bytes of a replica beyond the final length of its blob. */
+  void truncateReplica(ReplicaLength truncation) {
+    BlobId id = new BlobId(truncation.getBlobId());
+    appends.sealBlob(id).thenRun(() -> truncateSealedReplica(id, truncation.getLength()));
   }
 
   /** Keeps deletions and copies away from the checkpoint that starts after {@code delay}. */
@@ -121,6 +142,25 @@ final class ReplicaMaintainer {
             });
   }
 
+  /** No fsync follows: bytes that a power loss brings back are truncated again. */
+  private void truncateSealedReplica(BlobId id, long length) {
+    LocalReplica replica = context.inventory().findReplica(id);
+    if (replica == null || replica.isDeleting() || replica.getLength() <= length) {
+      return;
+    }
+    // First, so that no read or verification starts beyond the new end of the file.
+    context.inventory().resizeReplica(replica, length);
+    context
+        .submitTask(directoryExecutor, () -> context.disk().truncateBlob(id, length))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                LOG.error(
+                    "blob {}: truncation to {} bytes failed: {}", id, length, failure.toString());
+              }
+            });
+  }
+
   private void setDeleting(BlobId id, boolean deleting) {
     LocalReplica replica = context.inventory().findReplica(id);
     if (replica != null) {
@@ -129,8 +169,7 @@ final class ReplicaMaintainer {
   }
 
   private void startRepairs() {
-    int concurrency = context.options().maintenance().repairConcurrency();
-    while (runningCopies.size() < concurrency && !waitingTasks.isEmpty()) {
+    while (!waitingTasks.isEmpty() && hasFreeSlot()) {
       RepairTask task = waitingTasks.pollFirstEntry().getValue();
       BlobId id = new BlobId(task.getBlobId());
       LocalReplica replica = context.inventory().findReplica(id);
@@ -147,13 +186,24 @@ final class ReplicaMaintainer {
     }
   }
 
+  private boolean hasFreeSlot() {
+    BlobServerOptions.Maintenance options = context.options().maintenance();
+    long slotBytes = options.chunkBytes();
+    long usedBytes =
+        runningCopies.values().stream()
+            .mapToLong(
+                copy -> Math.clamp(copy.getLength(), slotBytes / MAX_COPIES_PER_SLOT, slotBytes))
+            .sum();
+    return usedBytes < options.repairConcurrency() * slotBytes;
+  }
+
   private void repairReplica(BlobId id, RepairTask task) {
     RepairCopy copy = new RepairCopy(context, copyExecutor, pacer, task, listSources(id, task));
     runningCopies.put(id, copy);
     appends
         .sealBlob(id)
         .thenCompose(ignored -> copy.start())
-        .thenCompose(ignored -> commitReplacement(id, task.getLength(), copy))
+        .thenCompose(ignored -> commitReplacement(id, copy))
         .exceptionallyCompose(
             failure -> {
               if (!copy.isCancelled()) {
@@ -171,22 +221,53 @@ final class ReplicaMaintainer {
             });
   }
 
-  private CompletableFuture<Void> commitReplacement(BlobId id, long length, RepairCopy copy) {
-    if (copy.isCancelled()) {
-      throw new RpcException(ErrorCode.FAILED_PRECONDITION, "task was withdrawn");
+  private CompletableFuture<Void> commitReplacement(BlobId id, RepairCopy copy) {
+    Replacement replacement = new Replacement(id, copy, new CompletableFuture<>());
+    waitingReplacements.add(replacement);
+    commitWaitingReplacements();
+    return replacement.result();
+  }
+
+  /** The copies that finish during one directory fsync share the next. */
+  private void commitWaitingReplacements() {
+    if (isCommitting || waitingReplacements.isEmpty()) {
+      return;
     }
-    return context
+    isCommitting = true;
+    List<Replacement> taken = List.copyOf(waitingReplacements);
+    waitingReplacements.clear();
+    List<Replacement> batch =
+        taken.stream().filter(replacement -> !replacement.copy().isCancelled()).toList();
+    context
         .submitTask(
             directoryExecutor,
             () -> {
-              context.disk().commitReplacement(id);
+              for (Replacement replacement : batch) {
+                context.disk().commitReplacement(replacement.id());
+              }
               context.disk().syncDirectory();
             })
-        .thenRun(
-            () -> {
-              context.inventory().putReplica(new LocalReplica(id, length, false));
-              LOG.info("blob {}: repaired {} bytes", id, length);
+        .whenComplete(
+            (_, failure) -> {
+              for (Replacement replacement : taken) {
+                finishReplacement(
+                    replacement,
+                    batch.contains(replacement) ? failure : RepairCopy.createWithdrawalError());
+              }
+              isCommitting = false;
+              commitWaitingReplacements();
             });
+  }
+
+  private void finishReplacement(Replacement replacement, @Nullable Throwable failure) {
+    if (failure != null) {
+      replacement.result().completeExceptionally(failure);
+      return;
+    }
+    long length = replacement.copy().getLength();
+    context.inventory().putReplica(new LocalReplica(replacement.id(), length, false));
+    LOG.info("blob {}: repaired {} bytes", replacement.id(), length);
+    replacement.result().complete(null);
   }
 
   private List<NamedSource> listSources(BlobId id, RepairTask task) {

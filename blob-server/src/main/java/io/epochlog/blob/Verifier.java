@@ -110,13 +110,15 @@ final class Verifier {
     }
   }
 
-  /** One pass over the bytes that a replica had when the pass started. */
+  /**
+   * One pass over the bytes that a replica had when the pass started, unless they are truncated.
+   */
   private final class Verification {
     private final LocalReplica replica;
     private final boolean rateLimited;
     private final FrameSource source;
     private final Runnable completionListener;
-    private final long length;
+    private long length;
     private long validLength;
     private BiConsumer<Long, ByteBuf> chunkListener = (_, _) -> {};
 
@@ -135,6 +137,8 @@ final class Verifier {
     }
 
     private void verifyChunk() {
+      length = Math.min(length, replica.getLength());
+      validLength = Math.min(validLength, length);
       if (validLength == length || !isCurrent()) {
         finishVerification("");
         return;
@@ -149,7 +153,7 @@ final class Verifier {
                   frames.release();
                   validLength += byteCount;
                   scheduleChunk(byteCount);
-                } else if (FrameSource.isDamage(failure)) {
+                } else if (FrameSource.isDamage(failure) && length <= replica.getLength()) {
                   finishVerification(RpcException.convertFailure(failure).getError().getMessage());
                 } else {
                   context.loop().schedule(options.heartbeatInterval(), this::verifyChunk);

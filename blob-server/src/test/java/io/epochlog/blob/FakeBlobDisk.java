@@ -135,6 +135,14 @@ final class FakeBlobDisk implements BlobDisk {
   }
 
   @Override
+  public void truncateBlob(BlobId id, long length) throws IOException {
+    startOperation("truncate " + id);
+    FakeFile file = blobs.get(id);
+    file.content = Arrays.copyOf(file.content, (int) length);
+    file.durableLength = file.content.length;
+  }
+
+  @Override
   public void deleteBlob(BlobId id) throws IOException {
     startOperation("delete " + id);
     blobs.remove(id);

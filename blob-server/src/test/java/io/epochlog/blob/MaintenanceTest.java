@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ProbeBlobNodeRequest;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.ReplicaLength;
 import io.epochlog.rpc.proto.Request;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -107,6 +108,49 @@ class MaintenanceTest {
 
     cluster.waitForLength(node, 1, -1);
     assertThat(disk.getContent(1)).isNull();
+  }
+
+  @Test
+  void truncatesAReplicaAfterItsRunningAppendAndRefusesLaterOnes() {
+    Replica node = cluster.startServer(disk);
+    cluster.appendFrames(node, blob, 0, 4).join();
+    CompletableFuture<Void> gate = disk.blockOperation("write 1");
+    cluster.appendFrames(node, blob, 4, 8);
+    cluster.waitForDelivery(node);
+    commandTruncation(node, blob.getOffset(3));
+    gate.complete(null);
+
+    cluster.waitForLength(node, 1, blob.getOffset(3));
+    waitUntil(() -> disk.getContent(1).length == blob.getOffset(3));
+    assertThat(disk.getContent(1)).isEqualTo(blob.copyFrames(0, 3));
+    assertThat(coordinator.getLastHeartbeat(node).getUsedBytes()).isEqualTo(blob.getOffset(3));
+    assertFailure(cluster.appendFrames(node, blob, 3, 4), ErrorCode.FAILED_PRECONDITION);
+  }
+
+  @Test
+  void reportsNoDamageIfATruncationOvertakesAVerification() {
+    CompletableFuture<Void> gate = disk.blockOperation("read 1");
+    disk.putBlob(1, blob.content());
+    Replica node =
+        cluster.startServer(
+            disk, TestCluster.createOptions(TestCluster.TIMEOUT, Duration.ofMillis(10)));
+    waitUntil(() -> disk.listOperations("read").size() == 1);
+    commandTruncation(node, blob.getOffset(1));
+    waitUntil(() -> disk.getContent(1).length == blob.getOffset(1));
+
+    gate.complete(null);
+    waitUntil(() -> disk.listOperations("read").size() > 2);
+
+    cluster.waitForHeartbeats(node);
+    assertThat(coordinator.getLengths(node)).containsEntry(1L, (long) blob.getOffset(1));
+  }
+
+  private void commandTruncation(Replica node, long length) {
+    coordinator.setCommands(
+        node,
+        BlobHeartbeatResponse.newBuilder()
+            .addTruncations(ReplicaLength.newBuilder().setBlobId(1).setLength(length)));
+    cluster.waitForHeartbeats(node);
   }
 
   @Test

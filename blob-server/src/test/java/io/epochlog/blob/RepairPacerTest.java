@@ -45,14 +45,29 @@ class RepairPacerTest {
         .noneMatch(millis -> millis > 4_700 && millis < 4_950);
   }
 
+  @Test
+  void copiesSmallChunksInOneTurn() {
+    for (int index = 0; index < 16; index++) {
+      copyChunks(RepairPriority.MISSING_REPLICA, 128 << 10);
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(startMillis).hasSizeBetween(8 * 48, 8 * 52);
+  }
+
   private void copyChunks(RepairPriority priority) {
+    copyChunks(priority, 1 << 20);
+  }
+
+  private void copyChunks(RepairPriority priority, int byteCount) {
     pacer.scheduleChunk(
         priority,
+        byteCount,
         () -> {
           startMillis.add(Duration.ofNanos(cluster.getNanoTime()).toMillis());
           CompletableFuture<Void> chunk = new CompletableFuture<>();
           loop.schedule(CHUNK_DURATION, () -> chunk.complete(null));
-          return chunk.thenRun(() -> copyChunks(priority));
+          return chunk.thenRun(() -> copyChunks(priority, byteCount));
         });
   }
 }

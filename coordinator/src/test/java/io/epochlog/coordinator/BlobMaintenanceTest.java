@@ -9,12 +9,15 @@ import io.epochlog.rpc.proto.DropJobRequest;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.RepairTask;
 import io.epochlog.rpc.proto.Replica;
+import io.epochlog.rpc.proto.ReplicaLength;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BlobMaintenanceTest {
   private final ScriptedCoordinator coordinator = new ScriptedCoordinator(job -> job);
@@ -106,14 +109,63 @@ class BlobMaintenanceTest {
   void shortensAReplicaThatExceedsItsClosedBlob() {
     coordinator.getHeartbeat(holders.getFirst()).getReplicasBuilder(0).setLength(1 << 20);
 
-    coordinator.runFor(Duration.ofMinutes(1));
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getTruncationsList())
+        .containsExactly(
+            ReplicaLength.newBuilder().setBlobId(blob.getBlobId()).setLength(100).build());
+    assertThat(coordinator.getBlobReply(holders.getLast()).getTruncationsList()).isEmpty();
 
-    ExpectedFailure.assertFailsWith(
-        "abandoned bytes",
-        () ->
-            assertThat(coordinator.getBlobReply(holders.getFirst()).getRepairsList())
-                .as("a task that frees the abandoned bytes")
-                .isNotEmpty());
+    coordinator.getHeartbeat(holders.getFirst()).getReplicasBuilder(0).setLength(100);
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getTruncationsList()).isEmpty();
+    assertThat(coordinator.getStatus().getUnderReplicatedBlobs()).isZero();
+    assertThat(coordinator.getJob().getDiskUsedBytes()).isEqualTo(100);
+  }
+
+  @Test
+  void keepsTheUncommittedBytesOfAnOpenBlob() {
+    String nodeId = coordinator.commitBlob(100, /* closed= */ false).getReplicas(0).getNodeId();
+    coordinator.getHeartbeat(nodeId).getReplicasBuilderList().getLast().setLength(1 << 20);
+
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getBlobReply(nodeId).getTruncationsList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 41", "16384, 9", "65536, 4"})
+  void givesANodeCopiesByTheirBytes(int blobKibibytes, int expectedCopyCount) {
+    loseReplicasOfFirstHolder(blobKibibytes << 10);
+
+    assertThat(coordinator.getBlobReply(holders.getFirst()).getRepairsList())
+        .hasSize(expectedCopyCount);
+  }
+
+  @Test
+  void movesTheQueuedCopiesOfATargetWithAFailedCopy() {
+    loseReplicasOfFirstHolder(100);
+    coordinator.addBlobNode(spareNodeId).setIncarnation(2);
+    coordinator.runFor(Duration.ofSeconds(15));
+
+    coordinator.getHeartbeat(holders.getFirst()).addFailedBlobIds(blob.getBlobId());
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).hasSize(41);
+  }
+
+  /** Stops the spare node, commits 40 more blobs, and empties the disk of the first holder. */
+  private void loseReplicasOfFirstHolder(int blobBytes) {
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder().setJobName("job").setBacklogCapBytes(1L << 36)));
+    coordinator.stopNode(spareNodeId);
+    coordinator.runFor(Duration.ofSeconds(2));
+    for (int index = 0; index < 40; index++) {
+      coordinator.commitBlob(blobBytes);
+    }
+    coordinator.getHeartbeat(holders.getFirst()).setIncarnation(2).clearReplicas();
+    coordinator.runFor(Duration.ofSeconds(1));
   }
 
   @Test

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class MetadataBudgetTest {
   /** Holds one job and about 280 blobs. */
-private static final long SMALL_LIMIT_BYTES = 640 << 10;
+  private static final long SMALL_LIMIT_BYTES = 640 << 10;
 
   @Test
   void refusesAJobBeyondTheLimitUntilAnotherIsDropped() {

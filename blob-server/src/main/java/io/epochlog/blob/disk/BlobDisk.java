@@ -71,6 +71,9 @@ public interface BlobDisk {
   /** Deletes the replacement if it exists. */
   void deleteReplacement(BlobId id) throws IOException;
 
+  /** Shortens a blob without a writer to {@code length} bytes. A power loss may undo this. */
+  void truncateBlob(BlobId id, long length) throws IOException;
+
   /** Deletes the blob if it exists. */
   void deleteBlob(BlobId id) throws IOException;
 

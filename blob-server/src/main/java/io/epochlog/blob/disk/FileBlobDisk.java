@@ -128,7 +128,14 @@ public final class FileBlobDisk implements BlobDisk {
     Files.deleteIfExists(getReplacementPath(id));
   }
 
-  /** Frees the file in steps, because freeing many blocks at once stalls the fsyncs of others. */
+  @Override
+  public void truncateBlob(BlobId id, long length) throws IOException {
+    try (FileChannel channel = FileChannel.open(getBlobPath(id), StandardOpenOption.WRITE)) {
+      shrinkFile(channel, length);
+      channel.truncate(length);
+    }
+  }
+
   @Override
   public void deleteBlob(BlobId id) throws IOException {
     Path file = getBlobPath(id);
@@ -137,11 +144,21 @@ public final class FileBlobDisk implements BlobDisk {
     }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       Files.delete(file);
-      // A size inside a block would make the file system read that block and zero its end.
-      for (long step = (channel.size() - 1) / DELETE_STEP_BYTES; step > 0; step--) {
-        LockSupport.parkNanos(deletionPause.getRemainingNanos(System.nanoTime()));
-        channel.truncate(step * DELETE_STEP_BYTES);
-      }
+      shrinkFile(channel, 0);
+    }
+  }
+
+  /**
+   * Frees all but the last step above {@code minLength}, one step at a time, because freeing many
+   * blocks at once stalls the fsyncs of others.
+   */
+  private void shrinkFile(FileChannel channel, long minLength) throws IOException {
+    // A size inside a block would make the file system read that block and zero its end.
+    for (long step = (channel.size() - 1) / DELETE_STEP_BYTES;
+        step > minLength / DELETE_STEP_BYTES;
+        step--) {
+      LockSupport.parkNanos(deletionPause.getRemainingNanos(System.nanoTime()));
+      channel.truncate(step * DELETE_STEP_BYTES);
     }
   }
 

@@ -96,7 +96,7 @@ final class BlobBalancer {
             .filter(Objects::nonNull)
             .sorted(Comparator.comparingDouble(target -> -target.getFreeFractionAsTarget(0)))
             .toList();
-    if (!targets.isEmpty() && !repairer.isRestoringReplicas()) {
+    if (!targets.isEmpty() && !repairer.getLoad().isRestoringReplicas()) {
       projections.values().removeIf(source -> !shouldMove(source, targets.getFirst(), 0));
       if (!projections.isEmpty()) {
         sweepBlobs(projections, targets);
@@ -120,8 +120,8 @@ final class BlobBalancer {
     long freeBytes =
         node.freeBytes()
             + nodes.getPendingDeletionBytes(nodeId)
-            + repairer.getOutgoingBytes(nodeId)
-            - repairer.getIncomingBytes(nodeId);
+            + repairer.getLoad().getOutgoingBytes(nodeId)
+            - repairer.getLoad().getIncomingBytes(nodeId);
     Range<Long> range = currentFreeBytes.merge(nodeId, Range.singleton(freeBytes), Range::span);
     return new Projection(node, range.span(previousFreeBytes.getOrDefault(nodeId, range)));
   }

@@ -100,6 +100,7 @@ public final class BlobNodeRegistry {
         .ifPresent(response::setCheckpointWatermark);
     if (!guard.hasError()) {
       response.addAllDeleteBlobIds(session.getDeletions());
+      response.addAllTruncations(session.getTruncations());
       session.offerFirstNewBlobId().ifPresent(response::setFirstNewBlobId);
     }
     return response

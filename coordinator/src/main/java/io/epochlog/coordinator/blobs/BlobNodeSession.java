@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ final class BlobNodeSession {
 
   /** Surplus replicas that the node may have been told to delete, so nothing relies on them. */
   private final SortedSet<Long> evictedBlobIds = new TreeSet<>();
+
+  /** The final lengths of closed blobs whose replica is longer, as after an abandoned append. */
+  private final Map<Long, ReplicaLength> truncations = new TreeMap<>();
 
   /** Whether the last reported change of a replica was a growth, until its length is final. */
   private final Map<Long, Boolean> growthByBlobId = new HashMap<>();
@@ -109,6 +113,9 @@ final class BlobNodeSession {
       }
     }
     relayed &= !hasInventory;
+    truncations
+        .values()
+        .removeIf(truncation -> getLength(truncation.getBlobId()) <= truncation.getLength());
     evictedBlobIds.retainAll(lengths.keySet());
     if (heartbeat.getHeartbeatNumber() % HEARTBEATS_PER_SCAN == 0) {
       findDeletions(blobs);
@@ -225,6 +232,22 @@ final class BlobNodeSession {
     return Iterables.limit(
         Iterables.concat(deletedBlobIds, token.isConfirmed() ? evictedBlobIds : List.of()),
         MAX_DELETIONS_PER_REPLY);
+  }
+
+  /** Frees the replica's bytes beyond the committed length of {@code closedBlob}. */
+  void requestTruncation(BlobRecord closedBlob) {
+    if (truncations.size() < MAX_REPLICAS_PER_STEP) {
+      truncations.put(
+          closedBlob.getBlobId(),
+          ReplicaLength.newBuilder()
+              .setBlobId(closedBlob.getBlobId())
+              .setLength(closedBlob.getCommittedLength())
+              .build());
+    }
+  }
+
+  Iterable<ReplicaLength> getTruncations() {
+    return truncations.values();
   }
 
   /** Returns the bytes that the node is about to delete, or a lower bound if they are many. */

@@ -2,8 +2,6 @@ package io.epochlog.coordinator.blobs;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.blobs.DegradedBlobs.Defect;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
@@ -38,9 +36,12 @@ import java.util.TreeSet;
  */
 final class BlobRepairer {
   /** An attempt looks at every node, and no checkpoint should wait for many of them. */
-  private static final int MAX_ATTEMPTS_PER_STEP = 64;
+  private static final int NODE_VISITS_PER_STEP = 8192;
 
-  private static final int MAX_REPAIRS_PER_NODE = 4;
+  private static final int MAX_ATTEMPTS_PER_STEP = 256;
+
+  /** Includes the blobs that need no attempt, such as those with a running copy. */
+  private static final int MAX_BLOB_VISITS_PER_STEP = 2048;
 
   /** A repair that makes no progress gives up its slot for as long as it held it. */
   private static final Duration REPAIR_TIMEOUT = Duration.ofSeconds(30);
@@ -70,9 +71,7 @@ final class BlobRepairer {
   /** Finished copies whose new replica is being recorded. */
   private final Map<Long, Repair> replacements = new HashMap<>();
 
-  private final Multiset<String> repairCounts = HashMultiset.create();
-  private final Map<String, Long> incomingBytes = new HashMap<>();
-  private final Map<String, Long> outgoingBytes = new HashMap<>();
+  private RepairLoad load = new RepairLoad();
 
   /** Blobs that need a copy for which no node has space. */
   private final Set<Long> blockedBlobIds = new HashSet<>();
@@ -100,21 +99,13 @@ final class BlobRepairer {
     failureActiveNanos
         .values()
         .removeIf(activeNanos -> term.hasElapsed(activeNanos, FAILURE_EXPIRY));
-    repairCounts.clear();
-    incomingBytes.clear();
-    outgoingBytes.clear();
+    load = new RepairLoad();
     repairs.values().forEach(this::countRepair);
     replacements
         .values()
-        .forEach(repair -> outgoingBytes.merge(repair.replacedId(), repair.length(), Long::sum));
+        .forEach(repair -> load.addOutgoingBytes(repair.replacedId(), repair.length()));
     for (Defect defect : Defect.values()) {
-      int attemptCount = Math.min(MAX_ATTEMPTS_PER_STEP, degraded.countBlobs(defect));
-      for (int attempt = 0; attempt < attemptCount; attempt++) {
-        long blobId = degraded.takeNextBlobId(defect);
-        if (degraded.classifyBlob(blobId) == defect) {
-          startCopy(requireNonNull(blobs.findBlob(blobId)), defect);
-        }
-      }
+      startCopies(defect);
     }
     if (!wasBlocked && !blockedBlobIds.isEmpty()) {
       term.recordEvent(getError());
@@ -136,21 +127,12 @@ final class BlobRepairer {
             .formatted(new TreeSet<>(failureActiveNanos.keySet()));
   }
 
-  long getIncomingBytes(String nodeId) {
-    return incomingBytes.getOrDefault(nodeId, 0L);
-  }
-
-  long getOutgoingBytes(String nodeId) {
-    return outgoingBytes.getOrDefault(nodeId, 0L);
+  RepairLoad getLoad() {
+    return load;
   }
 
   boolean isCopying(long blobId) {
     return repairs.containsKey(blobId) || replacements.containsKey(blobId);
-  }
-
-  boolean isRestoringReplicas() {
-    return repairs.values().stream()
-        .anyMatch(repair -> repair.priority() != RepairPriority.MOVED_REPLICA);
   }
 
   boolean canMoveBlob(BlobRecord blob) {
@@ -179,6 +161,9 @@ final class BlobRepairer {
   /** Returns the copies that a node should make, most urgent first. */
   List<RepairTask> getTasks(String nodeId) {
     List<RepairTask> tasks = new ArrayList<>();
+    if (load.countCopies(nodeId) == 0) {
+      return tasks;
+    }
     for (Repair repair : repairs.values()) {
       BlobRecord blob = repair.targetId().equals(nodeId) ? blobs.findBlob(repair.blobId()) : null;
       if (blob != null
@@ -215,8 +200,21 @@ final class BlobRepairer {
         && blob.getNodeIdsList().stream().anyMatch(nodes::isUp);
   }
 
+  private void startCopies(Defect defect) {
+    int attemptCount =
+        Math.clamp(NODE_VISITS_PER_STEP / (nodes.getUpNodeCount() + 1), 1, MAX_ATTEMPTS_PER_STEP);
+    int visitCount = Math.min(MAX_BLOB_VISITS_PER_STEP, degraded.countBlobs(defect));
+    for (; visitCount > 0 && attemptCount > 0; visitCount--) {
+      long blobId = degraded.takeNextBlobId(defect);
+      if (!isCopying(blobId) && degraded.classifyBlob(blobId) == defect) {
+        attemptCount--;
+        startCopy(requireNonNull(blobs.findBlob(blobId)), defect);
+      }
+    }
+  }
+
   private void startCopy(BlobRecord blob, Defect defect) {
-    if (repairs.size() >= MAX_REPAIRS_PER_NODE * nodes.getUpNodeCount() || !canStartRepair(blob)) {
+    if (!canStartRepair(blob)) {
       return;
     }
     switch (defect) {
@@ -254,7 +252,7 @@ final class BlobRepairer {
 
   /** Moves one of the two replicas that share a domain, unless copies of missing ones wait. */
   private void restoreSpread(BlobRecord blob) {
-    if (nodes.getTargets().domainCount() < BlobTable.REPLICA_COUNT || isRestoringReplicas()) {
+    if (nodes.getTargets().domainCount() < BlobTable.REPLICA_COUNT || load.isRestoringReplicas()) {
       return;
     }
     int domainCount = nodes.countDomains(blob);
@@ -290,9 +288,8 @@ final class BlobRepairer {
   }
 
   private void countRepair(Repair repair) {
-    repairCounts.add(repair.targetId());
-    incomingBytes.merge(repair.targetId(), repair.length(), Long::sum);
-    outgoingBytes.merge(repair.replacedId(), repair.length(), Long::sum);
+    load.addCopy(repair.targetId(), repair.length(), repair.priority());
+    load.addOutgoingBytes(repair.replacedId(), repair.length());
   }
 
   private boolean isBlockedBySpace(BlobRecord blob, String replacedId, int minDomainCount) {
@@ -324,7 +321,7 @@ final class BlobRepairer {
   }
 
   private boolean hasFreeSlot(StorageNode node) {
-    return repairCounts.count(node.nodeId()) < MAX_REPAIRS_PER_NODE;
+    return load.hasFreeSlot(node.nodeId(), hasFailed(node));
   }
 
   private boolean hasFailed(StorageNode node) {
@@ -333,12 +330,12 @@ final class BlobRepairer {
 
   /** A node with running copies is not judged, because its free space may count them twice. */
   private boolean mayHaveSpace(StorageNode node, BlobRecord blob) {
-    return repairCounts.contains(node.nodeId()) || hasSpace(node, blob);
+    return load.countCopies(node.nodeId()) > 0 || hasSpace(node, blob);
   }
 
   private boolean hasSpace(StorageNode node, BlobRecord blob) {
     long length = blob.getCommittedLength();
-    return node.getFreeSharedBytes() - getIncomingBytes(node.nodeId()) >= length
+    return node.getFreeSharedBytes() - load.getIncomingBytes(node.nodeId()) >= length
         || nodes.getReportedLength(node.nodeId(), blob.getBlobId()) >= length;
   }
 
@@ -367,7 +364,7 @@ final class BlobRepairer {
                 .thenComparingLong(node -> nodes.getReportedLength(node.nodeId(), blob.getBlobId()))
                 .thenComparing(node -> node.nodeId().equals(replacedId))
                 .thenComparingLong(
-                    node -> node.freeBytes() / (1 + repairCounts.count(node.nodeId()))))
+                    node -> node.freeBytes() / (1 + load.countCopies(node.nodeId()))))
         .map(StorageNode::nodeId);
   }
 
@@ -427,25 +424,32 @@ final class BlobRepairer {
             });
   }
 
-  /** A failed copy moves to another target at once. Without one, its node retries for a while. */
+  /**
+   * A failed copy moves to another target at once, and so do the copies that are queued behind it.
+   * Without one, its node retries for a while.
+   */
   private boolean tryAbandonRepair(Repair repair, BlobRecord blob) {
     String targetId = repair.targetId();
     boolean diskFull = nodes.hasRefusedCopy(targetId, repair.blobId());
     boolean timedOut =
         term.hasElapsed(repair.startActiveNanos(), REPAIR_TIMEOUT)
             && nodes.isCopyStuck(targetId, repair.blobId(), REPAIR_TIMEOUT);
-    if (!diskFull && (timedOut || nodes.hasFailedCopy(targetId, repair.blobId()))) {
+    boolean hasCopyFailed = timedOut || nodes.hasFailedCopy(targetId, repair.blobId());
+    if (!diskFull && hasCopyFailed) {
       if (failureActiveNanos.put(targetId, term.getActiveNanos()) == null) {
         term.recordEvent(
             "blob %d: the repair on %s has failed, so other nodes are preferred"
                 .formatted(repair.blobId(), targetId));
       }
-      if (chooseTarget(blob, repair.replacedId(), repair.minDomainCount())
-          .filter(otherId -> !otherId.equals(targetId))
-          .filter(otherId -> !nodes.hasFailedCopy(otherId, repair.blobId()))
-          .isPresent()) {
-        return true;
-      }
+    }
+    if (!diskFull
+        && failureActiveNanos.getOrDefault(targetId, 0L) > repair.startActiveNanos()
+        && chooseTarget(blob, repair.replacedId(), repair.minDomainCount())
+            .filter(otherId -> !otherId.equals(targetId))
+            .filter(otherId -> !nodes.hasFailedCopy(otherId, repair.blobId()))
+            .filter(otherId -> hasCopyFailed || !failureActiveNanos.containsKey(otherId))
+            .isPresent()) {
+      return true;
     }
     if (diskFull || timedOut) {
       abandonedActiveNanos.put(repair.blobId(), term.getActiveNanos());

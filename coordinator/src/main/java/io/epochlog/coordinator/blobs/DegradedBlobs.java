@@ -1,11 +1,14 @@
 package io.epochlog.coordinator.blobs;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import com.google.common.collect.TreeMultimap;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +64,7 @@ final class DegradedBlobs {
     int sweptCount = 0;
     for (BlobRecord blob : Iterables.limit(blobs.getBlobsAfter(lastSweptBlobId), maxCount)) {
       recordDefect(blob.getBlobId(), findDefect(blob));
-      countAbortedBytes(blob);
+      reclaimAbortedBytes(blob);
       lastSweptBlobId = blob.getBlobId();
       sweptCount++;
     }
@@ -155,14 +158,24 @@ final class DegradedBlobs {
     }
   }
 
-  private void countAbortedBytes(BlobRecord blob) {
+  /** Only an open blob can commit further bytes. Aborted ones count until their node frees them. */
+  private void reclaimAbortedBytes(BlobRecord blob) {
+    if (!blob.getClosed()) {
+      return;
+    }
     long byteCount = 0;
     for (String nodeId : blob.getNodeIdsList()) {
-      byteCount +=
-          Math.max(
-              0, nodes.getReportedLength(nodeId, blob.getBlobId()) - blob.getCommittedLength());
+      long excessBytes =
+          nodes.getReportedLength(nodeId, blob.getBlobId()) - blob.getCommittedLength();
+      byteCount += Math.max(0, excessBytes);
+      // A blob without committed bytes is about to be deleted.
+      if (excessBytes > 0
+          && blob.getCommittedLength() > 0
+          && term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+        requireNonNull(nodes.findSession(nodeId)).requestTruncation(blob);
+      }
     }
-    if (blob.getClosed() && byteCount > 0) {
+    if (byteCount > 0) {
       sweptAbortedBytes.merge(blob.getLogId(), byteCount / BlobTable.REPLICA_COUNT, Long::sum);
     }
   }

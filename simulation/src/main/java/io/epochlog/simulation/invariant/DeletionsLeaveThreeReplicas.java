@@ -18,6 +18,21 @@ public final class DeletionsLeaveThreeReplicas extends Invariant {
   }
 
   @Override
+  public void observeReplicaTruncation(String nodeId, long blobId, long length) {
+    BlobTable blobs = world.getMetadata().getBlobs();
+    BlobRecord blob = blobs.findBlob(blobId);
+    world.recordCoverage(Coverage.REPLICA_TRUNCATED);
+    require(
+        blob == null
+            ? blobs.isDeleted(blobId)
+            : blob.getClosed() && blob.getCommittedLength() <= length,
+        "%s truncated blob %d to %d bytes, although later bytes are or can be committed",
+        nodeId,
+        blobId,
+        length);
+  }
+
+  @Override
   public void observeReplicaDeletion(String nodeId, long blobId) {
     BlobTable blobs = world.getMetadata().getBlobs();
     if (blobs.isDeleted(blobId)) {

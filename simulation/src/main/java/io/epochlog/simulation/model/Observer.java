@@ -53,4 +53,7 @@ public interface Observer {
 
   /** A blob node deletes its replica. */
   default void observeReplicaDeletion(String nodeId, long blobId) {}
+
+  /** A blob node is about to shorten its replica to {@code length} bytes. */
+  default void observeReplicaTruncation(String nodeId, long blobId, long length) {}
 }

@@ -241,6 +241,13 @@ public final class SimulatedDisk implements BlobDisk {
   }
 
   @Override
+  public void truncateBlob(BlobId id, long length) throws IOException {
+    world.notifyObservers(
+        observer -> observer.observeReplicaTruncation(nodeId, id.value(), length));
+    getFile(files, id).truncateBytes((int) length);
+  }
+
+  @Override
   public void deleteBlob(BlobId id) {
     world.notifyObservers(observer -> observer.observeReplicaDeletion(nodeId, id.value()));
     deletedBlobIds.add(id.value());

@@ -41,6 +41,11 @@ final class SimulatedFile {
     destination.put(bytes, (int) offset, byteCount);
   }
 
+  void truncateBytes(int newLength) {
+    length = Math.min(length, newLength);
+    syncedLength = Math.min(syncedLength, length);
+  }
+
   void recordSync(int durableLength) {
     syncedLength = Math.max(syncedLength, durableLength);
   }
