@@ -36,6 +36,10 @@ final class ProductCodec {
   }
 
   List<ByteBuffer> encodeRows(RowBatch rows) {
+    return encodeBlocks(rows).stream().map(EncodedBlock::frame).toList();
+  }
+
+  List<EncodedBlock> encodeBlocks(RowBatch rows) {
     List<EncodedBlock> blocks =
         encoder.encodeBlocks(
             rows, TAG, ActorBatches.ALL_VNODES, nextSequences, BlockEncoder.MAX_TARGET_BLOCK_BYTES);
@@ -44,7 +48,7 @@ final class ProductCodec {
         blocks.getFirst().header().getVnodeRange().start(),
         blocks.getLast().header().getVnodeRange().end(),
         0);
-    return blocks.stream().map(EncodedBlock::frame).toList();
+    return blocks;
   }
 
   void decodeRows(ByteBuffer block, RowBatch output) {

@@ -34,6 +34,19 @@ public record FrameRange(
     this(offset, partialFrame.getByteCount(), OptionalInt.empty(), partialFrame);
   }
 
+  /** Returns the offset after the last frame. */
+  public long getEndOffset() {
+    return offset + (partialFrame == null ? length : partialFrame.getFrameBytes());
+  }
+
+  /**
+   * Returns what a read would, from {@code span}, which has the blob from {@code spanOffset} on.
+   */
+  public ByteBuffer extractBytes(ByteBuffer span, long spanOffset) {
+    int index = (int) (offset - spanOffset);
+    return partialFrame == null ? span.slice(index, length) : partialFrame.copyExtents(span, index);
+  }
+
   void addExtents(ReadBlobRequest.Builder read) {
     if (partialFrame == null) {
       read.addOffsets(offset).addLengths(length);

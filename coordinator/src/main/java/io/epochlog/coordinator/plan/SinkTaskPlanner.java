@@ -2,6 +2,7 @@ package io.epochlog.coordinator.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -103,7 +104,23 @@ public final class SinkTaskPlanner {
         .filter(
             sinkTasks -> estimateDuration(sinkTasks, loads) <= MAX_PREFERENCE_COST * minDuration)
         .findFirst()
+        .map(sinkTasks -> colocateNeighbors(sinkTasks, loads, MAX_PREFERENCE_COST * minDuration))
         .orElseThrow();
+  }
+
+  /**
+   * Gives each worker as many sink tasks as it has, but adjacent ones, unless that takes longer
+   * than {@code maxDuration}. A worker fetches the frames that its sink tasks share only once.
+   */
+  private List<PlannedSinkTask> colocateNeighbors(
+      List<PlannedSinkTask> sinkTasks, VnodeLoads loads, double maxDuration) {
+    List<PlannedSinkTask> colocated = new ArrayList<>();
+    for (WorkerIdentity worker :
+        ImmutableMultiset.copyOf(Lists.transform(sinkTasks, PlannedSinkTask::worker))) {
+      PlannedSinkTask sinkTask = sinkTasks.get(colocated.size());
+      colocated.add(sinkTask.createSuccessor(sinkTask.vnodes(), worker));
+    }
+    return estimateDuration(colocated, loads) <= maxDuration ? colocated : sinkTasks;
   }
 
   /**

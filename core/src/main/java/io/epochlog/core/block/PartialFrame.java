@@ -89,6 +89,22 @@ public final class PartialFrame {
     return bounds[2 * extent + 1] - bounds[2 * extent];
   }
 
+  /** Returns the size of the whole frame. */
+  public int getFrameBytes() {
+    return header.getFrameBytes();
+  }
+
+  /**
+   * Returns a heap buffer with the extents of the whole frame at {@code offset} of {@code buffer}.
+   */
+  public ByteBuffer copyExtents(ByteBuffer buffer, int offset) {
+    ByteBuffer extents = ByteBuffer.allocate(byteCount);
+    for (int extent = 0; extent < getExtentCount(); extent++) {
+      extents.put(buffer.slice(offset + getExtentOffset(extent), getExtentLength(extent)));
+    }
+    return extents.flip();
+  }
+
   /** Returns the approximate heap size of this object. */
   public int estimateMemoryBytes() {
     return OBJECT_BYTES + 4 * Integer.BYTES * layout.getSectionCount();

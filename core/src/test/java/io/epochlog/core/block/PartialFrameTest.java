@@ -56,7 +56,8 @@ class PartialFrameTest {
     Optional<PartialFrame> frame = selectSections(block, columns);
     if (frame.isPresent()) {
       selected.clear();
-      decoder.decodePartialBlock(copyExtents(block, frame.get()), frame.get(), vnodes, selected);
+      decoder.decodePartialBlock(
+          frame.get().copyExtents(block.frame(), 0), frame.get(), vnodes, selected);
       assertSameValues(selected, all);
     }
   }
@@ -77,7 +78,7 @@ class PartialFrameTest {
   void detectsAChangeOfEveryByteThatItUses() {
     EncodedBlock block = encodeBlock(2, 600, FeatureLevel.LATEST);
     PartialFrame frame = selectLastColumn(block).orElseThrow();
-    ByteBuffer extents = copyExtents(block, frame);
+    ByteBuffer extents = frame.copyExtents(block.frame(), 0);
     BlockLayout layout = frame.getLayout();
     int checksumsOffset = Frames.HEADER_BYTES + layout.getEncoded().length;
     for (int index = 0; index < extents.limit(); index++) {
@@ -105,7 +106,7 @@ class PartialFrameTest {
     PartialFrame frame = selectLastColumn(block).orElseThrow();
 
     assertThat(other.layout()).isEqualTo(block.layout());
-    assertThatThrownBy(() -> frame.verifyExtents(copyExtents(other, frame)))
+    assertThatThrownBy(() -> frame.verifyExtents(frame.copyExtents(other.frame(), 0)))
         .hasMessageContaining("differs from its index");
   }
 
@@ -133,15 +134,6 @@ class PartialFrameTest {
       EncodedBlock block, ColumnSelection columns) {
     return PartialFrame.selectSections(
         block.layout(), block.frame().remaining(), block.checksum(), columns);
-  }
-
-  private static ByteBuffer copyExtents(EncodedBlock block, PartialFrame frame) {
-    ByteBuffer extents = ByteBuffer.allocate(frame.getByteCount());
-    for (int extent = 0; extent < frame.getExtentCount(); extent++) {
-      extents.put(
-          block.frame().slice(frame.getExtentOffset(extent), frame.getExtentLength(extent)));
-    }
-    return extents.flip();
   }
 
   private static void assertSameValues(RowBatch actual, RowBatch all) {

@@ -23,6 +23,7 @@ import io.epochlog.worker.sink.stream.ReadThrottle;
 import io.epochlog.worker.sink.stream.ReaderContext;
 import io.epochlog.worker.sink.stream.ReaderOptions;
 import io.epochlog.worker.sink.stream.SegmentSchedule;
+import io.epochlog.worker.sink.stream.SharedFrames;
 import io.epochlog.worker.sink.stream.SinkTaskClient;
 import io.epochlog.worker.sink.stream.TailCache;
 import java.util.ArrayList;
@@ -82,6 +83,7 @@ public final class ReaderHost {
             clientFactory.apply(endpoint),
             blobClient,
             new TailCache(loop, blobClient),
+            new SharedFrames(loop, endpoint.getAllocator()),
             memory,
             new ReadThrottle(loop, segments, memory, runtime.getProcessorCount()),
             options,

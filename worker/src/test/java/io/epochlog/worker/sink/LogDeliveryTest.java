@@ -206,6 +206,19 @@ class LogDeliveryTest extends SinkTaskFixture {
   }
 
   @Test
+  void fetchesTheFramesThatSinkTasksShareOnce() {
+    log.commitEpochs(30, 1);
+    server.firstTailEpoch = 31;
+    server.maxGrantBytes = 100;
+    for (int vnode = 0; vnode < log.vnodes.getSize(); vnode++) {
+      startSinkTask(sink, log.getPoints(new VnodeRange(vnode, vnode + 1), 0));
+    }
+    runForSeconds(10);
+    assertThat(sink.committedRowCount).isEqualTo(30L * log.vnodes.getSize());
+    assertThat(server.historicalBytes).isEqualTo(log.getTotalBytes());
+  }
+
+  @Test
   void rollsBackPartialEpochWhenBudgetEnds() {
     options = SMALL_MEMORY;
     log.commitEpochs(1, 100);

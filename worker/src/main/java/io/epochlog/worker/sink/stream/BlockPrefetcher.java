@@ -202,6 +202,7 @@ final class BlockPrefetcher {
         .readFrames(
             blocks.getLast().blob,
             ranges,
+            index -> blocks.get(index).hasOtherVnodes(),
             blocks.getFirst().plan.epoch,
             blocks.getLast().plan.epoch)
         .thenAccept(frames -> loop.runGuarded(() -> acceptFrames(chunk, blocks, frames)));

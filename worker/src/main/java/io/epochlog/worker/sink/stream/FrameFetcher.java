@@ -1,6 +1,7 @@
 package io.epochlog.worker.sink.stream;
 
 import io.epochlog.client.blob.FrameRange;
+import io.epochlog.core.id.LogId;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -12,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,7 @@ final class FrameFetcher {
 
   private final ReaderContext context;
   private final SinkTaskClient log;
+  private final LogId logId;
   private final ReadAdmission admission;
   private final ArrayDeque<Read> queuedReads = new ArrayDeque<>();
   private final List<Read> activeReads = new ArrayList<>();
@@ -34,6 +38,7 @@ final class FrameFetcher {
   FrameFetcher(SinkTaskClient log, ReadAdmission admission) {
     this.context = log.getContext();
     this.log = log;
+    this.logId = log.getLogId();
     this.admission = admission;
     this.lastReadNanos = context.loop().getNanoTime();
   }
@@ -41,10 +46,16 @@ final class FrameFetcher {
   /**
    * Returns the verified ranges, which hold data of {@code firstEpoch} to {@code lastEpoch}. The
    * caller releases the buffer. The future never fails, and never completes after {@link #close}.
+   *
+   * @param isShared tells whether other sink tasks may need the range at an index
    */
   CompletableFuture<ByteBuf> readFrames(
-      StoredBlob blob, List<FrameRange> ranges, long firstEpoch, long lastEpoch) {
-    Read read = new Read(blob, ranges, firstEpoch, lastEpoch);
+      StoredBlob blob,
+      List<FrameRange> ranges,
+      IntPredicate isShared,
+      long firstEpoch,
+      long lastEpoch) {
+    Read read = new Read(blob, ranges, isShared, firstEpoch, lastEpoch);
     queuedReads.add(read);
     startQueuedReads();
     return read.result;
@@ -84,6 +95,7 @@ final class FrameFetcher {
   private final class Read {
     private final StoredBlob blob;
     private final List<FrameRange> ranges;
+    private final IntPredicate isShared;
     private final long firstEpoch;
     private final long lastEpoch;
     private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
@@ -92,21 +104,38 @@ final class FrameFetcher {
     private long firstFailureNanos;
     private @Nullable SinkTaskFailure persistentFailure;
 
-    Read(StoredBlob blob, List<FrameRange> ranges, long firstEpoch, long lastEpoch) {
+    Read(
+        StoredBlob blob,
+        List<FrameRange> ranges,
+        IntPredicate isShared,
+        long firstEpoch,
+        long lastEpoch) {
       this.blob = blob;
       this.ranges = ranges;
+      this.isShared = isShared;
       this.firstEpoch = firstEpoch;
       this.lastEpoch = lastEpoch;
     }
 
     void startAttempt() {
-      long byteCount = ranges.stream().mapToLong(FrameRange::length).sum();
-      admission.admitRead(new ReadAdmission.Read(byteCount, firstEpoch, this::sendRead));
+      admission.admitRead(
+          new ReadAdmission.Read(this::countMissingBytes, firstEpoch, this::sendRead));
+    }
+
+    private long countMissingBytes(ReadPriority priority) {
+      return context.sharedFrames().countMissingBytes(getSource(priority), ranges);
+    }
+
+    private SharedFrames.Source getSource(ReadPriority priority) {
+      return new SharedFrames.Source(logId, blob.getId(), priority);
     }
 
     private CompletableFuture<?> sendRead(ReadPriority priority) {
+      Function<List<FrameRange>, CompletableFuture<ByteBuf>> reader =
+          missing ->
+              context.blobClient().readFrames(blob.getId(), blob.getReplicas(), missing, priority);
       Supplier<CompletableFuture<ByteBuf>> directRead =
-          () -> context.blobClient().readFrames(blob.getId(), blob.getReplicas(), ranges, priority);
+          () -> context.sharedFrames().readFrames(getSource(priority), ranges, isShared, reader);
       Optional<CompletableFuture<ByteBuf>> cachedRead =
           priority == ReadPriority.TAIL
               ? context.tailCache().readFrames(blob, ranges)

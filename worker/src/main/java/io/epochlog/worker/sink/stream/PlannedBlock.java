@@ -38,6 +38,11 @@ final class PlannedBlock {
     this.range = range;
   }
 
+  /** Returns whether the block extends beyond the vnodes of its stream. */
+  boolean hasOtherVnodes() {
+    return vnodes.start() < plan.vnodes.start() || vnodes.end() > plan.vnodes.end();
+  }
+
   /** May be true although only other cuts of the epoch have such rows. */
   boolean hasPendingRows(VnodeRange slice) {
     return vnodes.overlaps(slice)

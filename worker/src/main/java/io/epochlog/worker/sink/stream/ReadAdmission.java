@@ -6,6 +6,7 @@ import io.epochlog.rpc.proto.ReadPriority;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,15 @@ final class ReadAdmission {
   /**
    * A read that has its memory.
    *
+   * @param byteCounter returns the bytes that it would fetch now, which fall as other sink tasks
+   *     fetch its frames
    * @param epoch the first epoch of its frames
    * @param sender sends it, and returns a future that completes when it ends
    */
-  record Read(long byteCount, long epoch, Function<ReadPriority, CompletableFuture<?>> sender) {}
+  record Read(
+      ToLongFunction<ReadPriority> byteCounter,
+      long epoch,
+      Function<ReadPriority, CompletableFuture<?>> sender) {}
 
   private final SinkTaskClient log;
   private final GuardedLoop loop;
@@ -69,7 +75,10 @@ final class ReadAdmission {
   private void sendInTurn(Read read, ReadPriority priority) {
     log.getContext()
         .throttle()
-        .enqueueRead(this, read.byteCount(), () -> read.sender().apply(priority));
+        .enqueueRead(
+            this,
+            () -> read.byteCounter().applyAsLong(priority),
+            () -> read.sender().apply(priority));
   }
 
   private void recordGrant() {

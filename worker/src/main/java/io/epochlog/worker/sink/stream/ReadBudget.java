@@ -3,6 +3,7 @@ package io.epochlog.worker.sink.stream;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.ReadPriority;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -81,10 +82,11 @@ final class ReadBudget {
   private long computeRequestBytes() {
     long requestBytes = -log.getBudgetBytes();
     for (ReadAdmission.Read read : waitingReads) {
-      if (requestBytes > 0 && requestBytes + read.byteCount() > log.getMaxReadBytes(read.epoch())) {
+      long byteCount = countBytes(read);
+      if (requestBytes > 0 && requestBytes + byteCount > log.getMaxReadBytes(read.epoch())) {
         break;
       }
-      requestBytes += read.byteCount();
+      requestBytes += byteCount;
     }
     return requestBytes;
   }
@@ -101,18 +103,26 @@ final class ReadBudget {
   }
 
   private void submitGrantedReads() {
-    while (!waitingReads.isEmpty() && log.tryTakeBudget(waitingReads.element().byteCount())) {
+    while (!waitingReads.isEmpty() && countBytes(waitingReads.element()) <= log.getBudgetBytes()) {
       submitGrantedRead(waitingReads.remove());
     }
   }
 
+  private static long countBytes(ReadAdmission.Read read) {
+    return read.byteCounter().applyAsLong(ReadPriority.HISTORICAL);
+  }
+
   private void submitGrantedRead(ReadAdmission.Read read) {
+    long chargedBytes = countBytes(read);
+    log.spendBudget(chargedBytes);
     unsentReadCount++;
     output.accept(
         new ReadAdmission.Read(
-            read.byteCount(),
+            read.byteCounter(),
             read.epoch(),
             priority -> {
+              // Shared frames may have been added or evicted during the wait.
+              log.spendBudget(countBytes(read) - chargedBytes);
               unsentReadCount--;
               scheduleRequest();
               return read.sender().apply(priority);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -50,7 +51,7 @@ public final class ReadThrottle {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
 
   /** {@code sender} sends the read, and returns a future that completes when it ends. */
-  private record WaitingRead(long byteCount, Supplier<CompletableFuture<?>> sender) {}
+  private record WaitingRead(LongSupplier byteCounter, Supplier<CompletableFuture<?>> sender) {}
 
   /** Keeps pauses to half of the time, so that frequent or stalled cuts cannot stop a catch-up. */
   private final class PauseLimit {
@@ -97,10 +98,10 @@ public final class ReadThrottle {
     decodePause = new PauseLimit();
   }
 
-  void enqueueRead(Object stream, long byteCount, Supplier<CompletableFuture<?>> sender) {
+  void enqueueRead(Object stream, LongSupplier byteCounter, Supplier<CompletableFuture<?>> sender) {
     readsByStream
         .computeIfAbsent(stream, _ -> new ArrayDeque<>())
-        .add(new WaitingRead(byteCount, sender));
+        .add(new WaitingRead(byteCounter, sender));
     sendReads();
   }
 
@@ -160,14 +161,16 @@ public final class ReadThrottle {
       return 0;
     }
     double nanos =
-        Math.max(baseLatencyNanos, read.byteCount() / bytesPerNano) + inFlightBytes / bytesPerNano;
+        Math.max(baseLatencyNanos, read.byteCounter().getAsLong() / bytesPerNano)
+            + inFlightBytes / bytesPerNano;
     return Math.min(MAX_PAUSE_NANOS, Math.round(LATENCY_MARGIN * nanos));
   }
 
   private void sendRead(WaitingRead read) {
     long startNanos = loop.getNanoTime();
+    long byteCount = read.byteCounter().getAsLong();
     long earlierBytes = deliveredBytes;
-    inFlightBytes += read.byteCount();
+    inFlightBytes += byteCount;
     // A blob node that does not answer must not close the window for reads from the others.
     CompletableFuture<Boolean> end = new CompletableFuture<>();
     ScheduledTask timeout =
@@ -176,8 +179,8 @@ public final class ReadThrottle {
     loop.handleOutcome(
         read.sender().get(),
         _ -> {
-          deliveredBytes += read.byteCount();
-          if (read.byteCount() >= MIN_SAMPLE_BYTES
+          deliveredBytes += byteCount;
+          if (byteCount >= MIN_SAMPLE_BYTES
               || deliveredBytes - earlierBytes >= MIN_WINDOW_BYTES / 2) {
             recordSample(
                 deliveredBytes - earlierBytes, Math.max(1, loop.getNanoTime() - startNanos));
@@ -189,7 +192,7 @@ public final class ReadThrottle {
         end,
         _ -> {
           timeout.cancel();
-          inFlightBytes -= read.byteCount();
+          inFlightBytes -= byteCount;
           sendReads();
         },
         _ -> {});

@@ -17,6 +17,7 @@ public record ReaderContext(
     CoordinatorClient coordinator,
     BlobClient blobClient,
     TailCache tailCache,
+    SharedFrames sharedFrames,
     ReadMemory memory,
     ReadThrottle throttle,
     ReaderOptions options,

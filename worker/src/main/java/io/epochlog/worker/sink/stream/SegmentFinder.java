@@ -211,7 +211,8 @@ final class SegmentFinder {
             .toList();
     EpochSegment lastSegment = segmentsOfBlob.get(segmentsOfBlob.size() - 1);
     return fetcher
-        .readFrames(getBlob(lastSegment.blob.getBlobId()), ranges, firstEpoch, lastSegment.epoch)
+        .readFrames(
+            getBlob(lastSegment.blob.getBlobId()), ranges, _ -> true, firstEpoch, lastSegment.epoch)
         .thenAccept(
             frames -> {
               try {

@@ -76,15 +76,14 @@ public final class SinkTaskClient {
     lastGrantNanos = context.loop().getNanoTime();
   }
 
-  boolean tryTakeBudget(long byteCount) {
-    boolean isCovered = byteCount <= budgetBytes;
-    budgetBytes -= isCovered ? byteCount : 0;
-    return isCovered;
+  /** A negative {@code byteCount} is a refund. A negative balance is paid from the next grant. */
+  void spendBudget(long byteCount) {
+    budgetBytes -= byteCount;
   }
 
   void expireBudget() {
     if (context.loop().getNanoTime() - lastGrantNanos > BUDGET_EXPIRY_NANOS) {
-      budgetBytes = 0;
+      budgetBytes = Math.min(budgetBytes, 0);
     }
   }
 

@@ -40,7 +40,7 @@ public final class TailCache {
     }
 
     boolean contains(FrameRange range) {
-      return range.offset() >= start && range.offset() + range.length() <= end;
+      return range.offset() >= start && range.getEndOffset() <= end;
     }
 
     long getHeapBytes() {
@@ -115,9 +115,9 @@ public final class TailCache {
         Unpooled.wrappedBuffer(new byte[ranges.stream().mapToInt(FrameRange::length).sum()])
             .clear();
     for (FrameRange range : ranges) {
-      int offset = (int) (range.offset() - start);
-      range.verifyFrames(ByteBuffer.wrap(bytes).slice(offset, range.length()));
-      frames.writeBytes(bytes, offset, range.length());
+      ByteBuffer part = range.extractBytes(ByteBuffer.wrap(bytes), start);
+      range.verifyFrames(part);
+      frames.writeBytes(part);
     }
     return frames;
   }
