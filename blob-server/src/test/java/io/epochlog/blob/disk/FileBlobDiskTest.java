@@ -9,12 +9,14 @@ import io.epochlog.blob.disk.BlobDisk.Writer;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DataDirectory;
+import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -56,6 +58,31 @@ class FileBlobDiskTest {
     }
     writer.close();
     assertThat(Files.readAllBytes(path.resolve("blobs/7.blob"))).isEqualTo(content);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void readsExtentsWithGapsAndOverlaps(boolean directIo) throws IOException {
+    Random random = new Random(2);
+    byte[] content = new byte[24 << 20];
+    random.nextBytes(content);
+    BlobDisk disk = openDisk(directIo);
+    try (Writer writer = disk.createBlob(ID)) {
+      writer.appendBuffers(List.of(ByteBuffer.wrap(content)));
+    }
+    List<Extent> extents = new ArrayList<>();
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    for (int offset = 0; offset < content.length; ) {
+      int length = Math.min(1 + random.nextInt(2 << random.nextInt(22)), content.length - offset);
+      extents.add(new Extent(offset, length));
+      expected.write(content, offset, length);
+      offset += length + random.nextInt(1 << random.nextInt(19)) - Math.min(length, 8);
+    }
+    ByteBuffer actual = ByteBuffer.allocate(expected.size());
+
+    disk.readExtents(ID, extents, actual);
+
+    assertThat(Arrays.mismatch(actual.array(), expected.toByteArray())).isEqualTo(-1);
   }
 
   @ParameterizedTest
