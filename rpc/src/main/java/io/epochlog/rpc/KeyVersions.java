@@ -1,6 +1,7 @@
 package io.epochlog.rpc;
 
-import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -29,11 +30,13 @@ public final class KeyVersions {
    */
   public static boolean areCompatible(
       JobSpec job, SinkSpec sink, JobSpec otherJob, SinkSpec otherSink) {
-    List<ColumnMessage> columns = job.getSchema().getColumnsList();
-    List<ColumnMessage> otherColumns = otherJob.getSchema().getColumnsList();
+    Schema schema = QueryPlans.getOutputSchema(job, sink.getConnector());
+    Schema otherSchema = QueryPlans.getOutputSchema(otherJob, otherSink.getConnector());
+    List<Column> columns = schema.columns();
+    List<Column> otherColumns = otherSchema.columns();
     int commonCount = Math.min(columns.size(), otherColumns.size());
     return columns.subList(0, commonCount).equals(otherColumns.subList(0, commonCount))
-        && job.getSchema().getKeyList().equals(otherJob.getSchema().getKeyList())
+        && schema.key().equals(otherSchema.key())
         && listColumnOptions(sink).equals(listColumnOptions(otherSink));
   }
 

@@ -28,6 +28,7 @@ import io.epochlog.testing.SinkDriver;
 import io.epochlog.worker.combine.ChangeReader;
 import io.epochlog.worker.combine.ChangeTable;
 import io.epochlog.worker.combine.KeyedRows;
+import io.epochlog.worker.combine.TableDefinition;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -296,13 +297,13 @@ class CombiningEquivalenceIT {
   /** Combines all rows of a transaction, and passes the changes on in small batches. */
   private static final class CombiningSink implements Sink {
     private final Sink target;
-    private final Schema schema;
+    private final TableDefinition definition;
     private final Map<Integer, ChangeTable> tablesByVnode = new TreeMap<>();
     private int changeCount;
 
     CombiningSink(Sink target, Schema schema) {
       this.target = target;
-      this.schema = schema;
+      definition = new TableDefinition(schema, target.getCombiningRule().orElseThrow());
     }
 
     @Override
@@ -321,19 +322,18 @@ class CombiningEquivalenceIT {
 
         @Override
         public void writeRows(RowBatch rows) {
-          new KeyedRows(schema)
+          new KeyedRows(definition)
               .addRows(
+                  new KeyedRows.LogRows(rows, 0, rows.getRowCount()),
                   rows,
                   row ->
                       tablesByVnode.computeIfAbsent(
-                          rows.getVnode(row),
-                          _ ->
-                              new ChangeTable(target.getCombiningRule().orElseThrow(), rows, row)));
+                          rows.getVnode(row), _ -> new ChangeTable(definition, rows, row)));
         }
 
         @Override
         public void commitRows(List<ProgressUpdate> updates) throws SinkException {
-          ChangeReader reader = new ChangeReader(schema, List.copyOf(tablesByVnode.values()));
+          ChangeReader reader = new ChangeReader(definition, List.copyOf(tablesByVnode.values()));
           tablesByVnode.clear();
           while (reader.hasChanges()) {
             ChangeBatch changes = reader.readChanges(5, Long.MAX_VALUE);

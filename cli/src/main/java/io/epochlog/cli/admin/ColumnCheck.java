@@ -4,8 +4,7 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.core.schema.Schema;
-import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
@@ -27,10 +26,12 @@ final class ColumnCheck {
     try {
       JobSpec widened =
           job.getSpec().toBuilder().setSchema(current.toBuilder().addColumns(column)).build();
-      Schema schema = Schemas.fromMessage(widened.getSchema());
+
       for (SinkStatus sink : job.getSinksList()) {
         ConnectorOptions options = connectors.createOptions(sink.getConnector());
-        connectors.getSinkFactory(options.getType()).createSink(options, schema).checkAddedColumn();
+        if (QueryPlans.selectsAddedColumns(sink.getConnector())) {
+          connectors.createSink(options, widened).checkAddedColumn();
+        }
       }
     } catch (IllegalArgumentException | InvalidOptionException e) {
       throw new CommandException(

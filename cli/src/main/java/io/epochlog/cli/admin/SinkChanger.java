@@ -12,12 +12,14 @@ import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.CommandSender.RetentionWait;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkAddition;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -82,6 +84,13 @@ record SinkChanger(
               start.getStart() == SinkStart.START_REPLACING_SINK
                   && job.findSink(start.getOtherSinkName())
                       .filter(layout::hasSameTables)
+                      // A rewind would apply the new query to the predecessor's rows.
+                      .filter(
+                          replaced ->
+                              QueryPlans.haveSameQuery(
+                                  job.getSpec(),
+                                  replaced.getConnector(),
+                                  sink.getSpec().getConnector()))
                       .isPresent()
                   && SinkTargets.createSink(connectors, job.getSpec(), sink.getSpec())
                       .orElseThrow()
@@ -118,11 +127,18 @@ record SinkChanger(
         admin,
         RetentionWait.NONE,
         /* areRowsMoved= */ false,
-        (_, sink) ->
+        (job, sink) ->
             ChangeJobRequest.newBuilder()
                 .setUpdateSink(
                     SinkCommand.createUpdate(jobName, sink.getSpec().getName())
-                        .setSpec(sink.getSpec())));
+                        .setSpec(continueQuery(job, sink.getSpec()))));
+  }
+
+  /** The coordinator refuses another query. */
+  private static SinkSpec continueQuery(StoredJob job, SinkSpec next) {
+    return job.findSink(next.getName())
+        .flatMap(current -> QueryPlans.continueQuery(job.getSpec(), current, next))
+        .orElse(next);
   }
 
   private String changeSink(

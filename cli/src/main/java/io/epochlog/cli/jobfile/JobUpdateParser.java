@@ -10,6 +10,7 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VariableOption;
 import io.epochlog.rpc.proto.ColumnMessage;
@@ -244,17 +245,17 @@ public final class JobUpdateParser {
   }
 
   private void compareSink(SinkEntry sink) {
-    SinkSpec next = sink.spec();
+    String name = sink.spec().getName();
     SinkSpec current =
         stored
-            .findSink(next.getName())
+            .findSink(name)
             .orElseThrow(
                 () ->
                     sink.entry()
                         .createFieldError(
                             "name",
-                            "the job has no sink %s; add it first with sink add"
-                                .formatted(next.getName())));
+                            "the job has no sink %s; add it first with sink add".formatted(name)));
+    SinkSpec next = sink.continueQuery(job.build(), current);
     // An outdated job file must not send the next rows back to a table that the sink has left.
     Optional<String> leftTarget =
         SinkTargets.findLeftTarget(
@@ -266,10 +267,13 @@ public final class JobUpdateParser {
               "sink %s writes %s; to change its target, use sink update"
                   .formatted(next.getName(), leftTarget.get()));
     }
-    update.getAddedColumnsList().forEach(column -> checkAddedColumn(sink, column));
+    update.getAddedColumnsList().forEach(column -> checkAddedColumn(sink, next, column));
     String prefix = "sinks." + next.getName() + ".";
     int previousChangeCount = changes.size();
     compareOptions(prefix, current.getConnector(), new ConnectorOptions(next.getConnector()));
+    if (!current.getConnector().getQuery().equals(next.getConnector().getQuery())) {
+      changes.add(prefix + "query: changed its spelling, retractions or filtered_rows");
+    }
     compareValue(
         prefix + "commit_interval",
         current.getCommitIntervalMs(),
@@ -289,7 +293,10 @@ public final class JobUpdateParser {
   }
 
   /** A connector takes the last column of the schema for the added one. */
-  private void checkAddedColumn(SinkEntry sink, ColumnMessage column) {
+  private void checkAddedColumn(SinkEntry sink, SinkSpec spec, ColumnMessage column) {
+    if (!QueryPlans.selectsAddedColumns(spec.getConnector())) {
+      return;
+    }
     JobSpec.Builder reordered = job.clone();
     reordered
         .getSchemaBuilder()
@@ -297,7 +304,7 @@ public final class JobUpdateParser {
         .addColumns(column);
     sink.section()
         .runConnector(
-            SinkTargets.createSink(connectors, reordered.build(), sink.spec()).orElseThrow()
+            SinkTargets.createSink(connectors, reordered.build(), spec).orElseThrow()
                 ::checkAddedColumn);
   }
 

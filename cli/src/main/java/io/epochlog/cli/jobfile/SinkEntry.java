@@ -7,9 +7,8 @@ import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.Sink;
-import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Quantities;
-import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /** One parsed sink of a job file. */
 record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec spec) {
@@ -40,13 +40,15 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
   }
 
   private static SinkEntry parseSink(ConnectorRegistry connectors, YamlValue entry, JobSpec job) {
-    Schema schema = Schemas.fromMessage(job.getSchema());
-    ConnectorSection section = new ConnectorSection(entry, SINK_KEYS, connectors.getFeatureLevel());
-    ConnectorOptions options = section.getOptions();
-    Sink sink =
-        section.callConnector(
-            () -> connectors.getSinkFactory(options.getType()).createSink(options, schema));
-    section.rejectUnknownKeys(options, SINK_KEYS);
+    QueryEntry query = new QueryEntry(entry);
+    List<String> frameworkKeys =
+        Stream.concat(SINK_KEYS.stream(), query.listKeys().stream()).toList();
+    ConnectorSection section =
+        new ConnectorSection(entry, frameworkKeys, connectors.getFeatureLevel());
+    ConnectorOptions options =
+        section.callConnector(() -> query.addPlan(section.getOptions(), connectors, job));
+    Sink sink = section.callConnector(() -> connectors.createSink(options, job));
+    section.rejectUnknownKeys(options, frameworkKeys);
     if (sink.getShardCount() > job.getVnodeCount()) {
       throw entry.createError(
           "the sink has %s shards, but the job has only %s vnodes"
@@ -60,7 +62,7 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
     SinkSpec.Builder spec =
         SinkSpec.newBuilder()
             .setName(entry.getField("name").getName())
-            .setConnector(options.toSpec())
+            .setConnector(query.bindPlan(options, sink))
             .setShardCount(sink.getShardCount())
             .setMaxConnections(sink.getMaxConnections())
             .setCoordinated(sink instanceof CoordinatedSink)
@@ -80,11 +82,22 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
     return NewSink.newBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(spec).build();
   }
 
+  /** Returns the spec that updates {@code current}, whose query must have the same meaning. */
+  SinkSpec continueQuery(JobSpec job, SinkSpec current) {
+    return QueryPlans.continueQuery(job, current, spec)
+        .orElseThrow(
+            () ->
+                entry.createFieldError(
+                    ConnectorOptions.QUERY_KEY, QueryPlans.describeChange(spec.getName())));
+  }
+
   void checkAcceptsUnorderedKeys() {
     if (sink.getInputRequirements().contains(InputRequirement.KEY_ORDER)) {
+      boolean isGrouped = spec.getConnector().getQuery().hasGrouping();
       throw entry.createFieldError(
-          "mode",
-          "this mode needs all rows of a key in one split, but the source has several splits;"
+          isGrouped ? ConnectorOptions.QUERY_KEY : "mode",
+          (isGrouped ? "a query with last or with shards" : "this mode")
+              + " needs all rows of a key in one split, but the source has several splits;"
               + " set partitioned_by_key: true in the source if each key stays in one split,"
               + " or use one split");
     }

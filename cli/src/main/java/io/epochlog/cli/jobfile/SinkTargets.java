@@ -6,7 +6,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.Collections;
@@ -28,7 +28,7 @@ public final class SinkTargets {
       return new TreeSet<>(
           connectors
               .getSinkFactory(options.getType())
-              .identifyTargets(options, Schemas.fromMessage(job.getSchema())));
+              .identifyTargets(options, QueryPlans.getOutputSchema(job, sink.getConnector())));
     } catch (InvalidOptionException _) {
       return Set.of();
     }
@@ -43,7 +43,7 @@ public final class SinkTargets {
     try {
       return connectors
           .getSinkFactory(options.getType())
-          .identifyShardTargets(options, Schemas.fromMessage(job.getSchema()));
+          .identifyShardTargets(options, QueryPlans.getOutputSchema(job, sink.getConnector()));
     } catch (InvalidOptionException _) {
       return List.of();
     }
@@ -88,10 +88,7 @@ public final class SinkTargets {
       ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
     ConnectorOptions options = connectors.createOptions(sink.getConnector());
     try {
-      return Optional.of(
-          connectors
-              .getSinkFactory(options.getType())
-              .createSink(options, Schemas.fromMessage(job.getSchema())));
+      return Optional.of(connectors.createSink(options, job));
     } catch (InvalidOptionException _) {
       return Optional.empty();
     }

@@ -4,7 +4,6 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.core.feature.FeatureLevel;
-import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ReaderAssignment;
 
 /** Creates the sinks that a worker is assigned. */
@@ -16,8 +15,6 @@ public final class JobSinks {
     ConnectorOptions options =
         new ConnectorOptions(assignment.getSink().getConnector())
             .withFeatureLevel(FeatureLevel.fromNumber(assignment.getFeatureLevel()));
-    return connectors
-        .getSinkFactory(options.getType())
-        .createSink(options, Schemas.fromMessage(assignment.getJob().getSchema()));
+    return connectors.createSink(options, assignment.getJob());
   }
 }

@@ -87,10 +87,8 @@ public final class JobSources {
   private static <T> Optional<T> querySink(
       ConnectorRegistry connectors, JobSpec job, SinkSpec sink, Function<Sink, T> query) {
     ConnectorOptions options = connectors.createOptions(sink.getConnector());
-    Schema schema = Schemas.fromMessage(job.getSchema());
     try {
-      return Optional.of(
-          query.apply(connectors.getSinkFactory(options.getType()).createSink(options, schema)));
+      return Optional.of(query.apply(connectors.createSink(options, job)));
     } catch (RuntimeException | LinkageError failure) {
       // The sink's tasks report this failure. A sink that is down must not stop the source.
       return Optional.empty();

@@ -8,6 +8,7 @@ import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.VariableOption;
 import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.QueryPlan;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The options of a source or sink. Getters throw {@link InvalidOptionException} for a wrong value,
@@ -115,6 +117,13 @@ public final class ConnectorOptions {
    */
   public boolean isAggregationIgnored() {
     return spec.getQuery().hasGrouping() && !requestedKeys.contains(QUERY_KEY);
+  }
+
+  /** Returns a copy with {@code query}, or without one. Both share their requested keys. */
+  public ConnectorOptions withQuery(@Nullable QueryPlan query) {
+    ConnectorSpec.Builder copy =
+        query == null ? spec.toBuilder().clearQuery() : spec.toBuilder().setQuery(query);
+    return new ConnectorOptions(copy.build(), requestedKeys, stored, featureLevel);
   }
 
   /** Returns the wire form. */

@@ -4,7 +4,9 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.JobSpec;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -113,6 +115,12 @@ public final class ConnectorRegistry {
    */
   public SinkFactory getSinkFactory(String type) {
     return getFactory(sinkFactories, "sink type", type, sinkFactories.keySet());
+  }
+
+  /** Creates the sink of {@code options}, for the rows that its query makes of {@code job}'s. */
+  public Sink createSink(ConnectorOptions options, JobSpec job) {
+    return getSinkFactory(options.getType())
+        .createSink(options, QueryPlans.getOutputSchema(job, options.toSpec()));
   }
 
   private static <T> T getFactory(

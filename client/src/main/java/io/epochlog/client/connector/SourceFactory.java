@@ -129,6 +129,15 @@ public interface SourceFactory {
   }
 
   /**
+   * Returns false if a source never writes a retraction with its whole former row under {@link
+   * InputRequirement#COMPLETE_HISTORY}. A query with GROUP BY then needs no counts beside its sums,
+   * and stops at any retraction.
+   */
+  default boolean canRetractWholeRows() {
+    return true;
+  }
+
+  /**
    * Names input whose splits have other indexes under {@code options} than under {@code other}, the
    * options of another job of this source type. Its keys would reach other shards of a shared
    * table.

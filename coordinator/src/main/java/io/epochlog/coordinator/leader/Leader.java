@@ -179,6 +179,7 @@ public final class Leader {
   }
 
   private CompletableFuture<Response.Builder> handleCommand(Request request) {
+    new QueryCheck(term.getState()).checkRequest(request);
     Command.Builder command = Command.newBuilder().setIdentity(request.getCommandIdentity());
     return switch (request.getBodyCase()) {
       case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));

@@ -20,6 +20,11 @@ public enum Operation {
     return code;
   }
 
+  /** Returns whether the operation of {@code code} withdraws an earlier row. */
+  public static boolean isRetraction(byte code) {
+    return code == DELETE.code || code == UPDATE_BEFORE.code;
+  }
+
   /** Returns the operation whose {@link #getCode} is {@code code}. */
   public static Operation fromCode(int code) {
     if (code < 0 || code >= BY_CODE.length) {

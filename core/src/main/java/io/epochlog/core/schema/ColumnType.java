@@ -123,6 +123,24 @@ public record ColumnType(Kind kind, int precision, int scale) {
         "unknown column type \"" + text + "\"; expected one of " + typeNames);
   }
 
+  /** Returns whether values are integers, floats or decimals. */
+  public boolean isNumber() {
+    return switch (kind) {
+      case INT8, INT16, INT32, INT64, FLOAT32, FLOAT64, DECIMAL -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns whether the type is float32 or float64. */
+  public boolean isFloat() {
+    return kind == Kind.FLOAT32 || kind == Kind.FLOAT64;
+  }
+
+  /** Returns whether the type is date or timestamp. */
+  public boolean isTemporal() {
+    return kind == Kind.DATE || kind == Kind.TIMESTAMP;
+  }
+
   /** Returns whether values are byte sequences: string, bytes or json. */
   public boolean isVariableWidth() {
     return kind.vectorBytes == 0;

@@ -20,8 +20,8 @@ public final class ChangeReader {
   private long remainingCount;
 
   /** Creates a reader of {@code tables}, which get no more rows. */
-  public ChangeReader(Schema schema, List<ChangeTable> tables) {
-    this.schema = schema;
+  public ChangeReader(TableDefinition definition, List<ChangeTable> tables) {
+    this.schema = definition.schema;
     this.tables = tables.iterator();
     remainingCount = tables.stream().mapToLong(ChangeTable::getChangeCount).sum();
   }
@@ -44,7 +44,7 @@ public final class ChangeReader {
         Math.clamp(Longs.min(remainingCount, maxChangeCount, fittingCount), 1, Integer.MAX_VALUE);
     rows.reserveRows(count);
     do {
-      if (entryIndex == entries.length) {
+      while (entryIndex == entries.length) {
         table = tables.next();
         entries = table.sortEntries();
         entryIndex = 0;

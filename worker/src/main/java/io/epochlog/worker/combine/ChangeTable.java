@@ -1,14 +1,9 @@
 package io.epochlog.worker.combine;
 
 import com.google.common.base.Preconditions;
-import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.ChangeBatch;
-import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.core.row.ColumnVector;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.schema.ColumnType;
-import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +20,7 @@ public final class ChangeTable {
   private final int vnode;
   private final long firstEpoch;
   private final long firstSequence;
-  private final int[] keyIndexes;
+  private final TableDefinition definition;
   private final KeyIndex keys;
   private final EntryPositions positions;
   private final EntryLayout layout;
@@ -38,43 +33,33 @@ public final class ChangeTable {
   private boolean exact = true;
 
   /** Creates an empty table whose first row will be {@code firstRow} of {@code rows}. */
-  public ChangeTable(CombiningRule rule, RowBatch rows, int firstRow) {
-    Schema schema = rows.getSchema();
+  public ChangeTable(TableDefinition definition, RowBatch rows, int firstRow) {
+    this.definition = definition;
     vnode = rows.getVnode(firstRow);
     firstEpoch = rows.getEpoch().value();
     firstSequence = rows.getSequence(firstRow);
     endSequence = firstSequence;
-    keyIndexes = schema.getKeyIndexes();
-    keys = new KeyIndex(schema);
+    keys = new KeyIndex(definition);
     positions = new EntryPositions(firstSequence);
-    layout =
-        rule instanceof CombiningRule.Upsert upsert
-            ? new UpsertLayout(positions, upsert.versionIndex())
-            : new EntryLayout.OnePerKey(positions);
-    columns = new @Nullable CombinedColumn[schema.getColumnCount()];
+    layout = definition.createLayout(positions);
+    columns = new @Nullable CombinedColumn[definition.schema.getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
-      if (!Ints.contains(keyIndexes, index)) {
-        columns[index] = createColumn(rule, index, schema.getColumn(index).type());
-      }
+      columns[index] = definition.createColumn(index);
     }
   }
 
-  static boolean isRetraction(byte operationCode) {
-    return operationCode == Operation.DELETE.getCode()
-        || operationCode == Operation.UPDATE_BEFORE.getCode();
-  }
-
-  /**
-   * Adds rows {@code [fromRow, toRow)}, which continue the vnode, and whose keys are in {@code
-   * keyedRows}.
-   */
-  void addRows(RowBatch rows, KeyedRows keyedRows, int fromRow, int toRow) {
+  /** Makes the table stand for {@code rowCount} further log rows, which continue the vnode. */
+  void extendSequences(long sequence, int rowCount) {
     Preconditions.checkState(
-        rows.getSequence(fromRow) == endSequence,
+        sequence == endSequence,
         "combined rows end at sequence %s and continue at %s",
         endSequence,
-        rows.getSequence(fromRow));
-    endSequence += toRow - fromRow;
+        sequence);
+    endSequence += rowCount;
+  }
+
+  /** Adds rows {@code [fromRow, toRow)}, whose keys are in {@code keyedRows}. */
+  void addRows(RowBatch rows, KeyedRows keyedRows, int fromRow, int toRow) {
     exact =
         exact
             && getChangeCount() + toRow - fromRow < MAX_CHANGE_COUNT
@@ -157,7 +142,7 @@ public final class ChangeTable {
     rows.getVnodes()[row] = vnode;
     rows.getSequences()[row] = positions.getSequence(entry);
     output.setEpoch(row, positions.getEpoch(entry));
-    keys.copyKey(layout.getKey(entry), keyIndexes, rows, row);
+    keys.copyKey(layout.getKey(entry), definition, rows, row);
     for (int index = 0; index < columns.length; index++) {
       CombinedColumn column = columns[index];
       if (column != null) {
@@ -167,18 +152,10 @@ public final class ChangeTable {
     rows.commitRows(1);
   }
 
-  private static CombinedColumn createColumn(CombiningRule rule, int index, ColumnType type) {
-    return rule instanceof CombiningRule.Increment increment
-            && increment.summedIndexes().contains(index)
-        ? new SumColumn(type)
-        : new LatestValueColumn(type, rule instanceof CombiningRule.Increment);
-  }
-
   private boolean canCombineFloats(RowBatch rows, int fromRow, int toRow) {
     for (int index = 0; index < columns.length; index++) {
       ColumnVector values = rows.getColumn(index);
-      if (columns[index] instanceof LatestValueColumn
-          || !FloatValues.isFloat(values.getDefinition().type())) {
+      if (columns[index] instanceof ValueColumn || !values.getDefinition().type().isFloat()) {
         continue;
       }
       for (int row = fromRow; row < toRow; row++) {

@@ -6,7 +6,7 @@ import io.epochlog.core.row.ColumnVector;
 /**
  * One column outside the key, for all entries of a {@link ChangeTable}. An entry starts as null.
  */
-sealed interface CombinedColumn permits SumColumn, LatestValueColumn {
+sealed interface CombinedColumn permits SumColumn, ValueColumn {
   void growCapacity(int entryCapacity);
 
   /**

@@ -1,16 +1,13 @@
 package io.epochlog.worker.combine;
 
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.ValueOrder;
 import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 
 /** Reads the values of float32 and float64 columns. */
 final class FloatValues {
   private FloatValues() {}
-
-  static boolean isFloat(ColumnType type) {
-    return type.kind() == ColumnType.Kind.FLOAT32 || type.kind() == ColumnType.Kind.FLOAT64;
-  }
 
   static double getDouble(ColumnVector values, int row) {
     return isFloat32(values) ? values.getFloat(row) : values.getDouble(row);
@@ -34,10 +31,9 @@ final class FloatValues {
             && getShortestDecimal(values, row).compareTo(new BigDecimal(value)) == 0);
   }
 
-  /** Returns false for negative zero and NaN, which equal keys with other bits. */
+  /** Returns false for negative zero and for an unusual NaN, which equal keys with other bits. */
   static boolean isCanonicalKey(ColumnVector values, int row) {
-    double value = getDouble(values, row);
-    return !Double.isNaN(value) && Double.compare(value, -0.0) != 0;
+    return values.getLong(row) == ValueOrder.normalizeFloat(values, row);
   }
 
   private static boolean isFloat32(ColumnVector values) {

@@ -1,8 +1,6 @@
 package io.epochlog.worker.combine;
 
-import com.google.common.primitives.Ints;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 
 /**
@@ -25,12 +23,8 @@ final class KeyIndex {
 
   private int keyCount;
 
-  KeyIndex(Schema schema) {
-    int[] longVectorCounts =
-        Arrays.stream(schema.getKeyIndexes())
-            .map(index -> schema.getColumn(index).type().getLongVectorCount())
-            .toArray();
-    fixedWordCount = Ints.contains(longVectorCounts, 0) ? 0 : Arrays.stream(longVectorCounts).sum();
+  KeyIndex(TableDefinition definition) {
+    fixedWordCount = definition.hasVariableWidthKey ? 0 : definition.fixedWordCount;
   }
 
   /**
@@ -56,12 +50,9 @@ final class KeyIndex {
     }
   }
 
-  /** Writes a key to the columns at {@code keyIndexes} of a reserved row. */
-  void copyKey(int key, int[] keyIndexes, RowBatch output, int row) {
-    int position = getOffset(key);
-    for (int index : keyIndexes) {
-      position = KeyedRows.decodeValue(words, position, output.getColumn(index), row);
-    }
+  /** Writes a key to a reserved row. */
+  void copyKey(int key, TableDefinition definition, RowBatch output, int row) {
+    KeyedRows.decodeKey(definition, words, getOffset(key), output, row);
   }
 
   long getAllocatedBytes() {

@@ -3,7 +3,6 @@ package io.epochlog.worker.combine;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.schema.Schema;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -13,13 +12,18 @@ import java.util.function.IntFunction;
 /**
  * A batch of rows with their encoded keys, and the scratch arrays with which tables process it. A
  * key is a sequence of 64-bit words: for each column its long vectors, or its length and then its
- * bytes.
+ * bytes. A null has the length -1, or a flag before its long vectors.
  */
 public final class KeyedRows {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private final int[] keyIndexes;
+  private static final int NULL_LENGTH = -1;
+
+  /** Rows {@code [fromRow, toRow)} of a batch that was read from the log. */
+  public record LogRows(RowBatch rows, int fromRow, int toRow) {}
+
+  private final TableDefinition definition;
 
   /** The key of a row is {@code words[offsets[row], offsets[row + 1])}. */
   long[] words = new long[0];
@@ -30,27 +34,37 @@ public final class KeyedRows {
   /** For each row, the table entry that takes its values, or -1. */
   int[] entries = new int[0];
 
-  /** Creates the scratch arrays for batches of {@code schema}. */
-  public KeyedRows(Schema schema) {
-    keyIndexes = schema.getKeyIndexes();
+  /** Creates the scratch arrays for the rows of such tables. */
+  public KeyedRows(TableDefinition definition) {
+    this.definition = definition;
   }
 
   /**
-   * Adds each run of one vnode's rows to its table, and returns how the tables have grown.
+   * Extends a table over each run of one vnode's rows in {@code input}, and returns how the tables
+   * have grown.
    *
-   * @param tableFinder returns the table for the run that starts at a row
+   * @param output the query's rows for {@code input}, which lack those that its filter has removed
+   * @param tableFinder returns the table for the run that starts at a row of {@code input}
    */
-  public TableSize addRows(RowBatch rows, IntFunction<ChangeTable> tableFinder) {
-    encodeKeys(rows);
+  public TableSize addRows(LogRows input, RowBatch output, IntFunction<ChangeTable> tableFinder) {
+    encodeKeys(output);
     TableSize growth = TableSize.ZERO;
-    int[] vnodes = rows.getVnodes();
-    for (int fromRow = 0, toRow = 0; fromRow < rows.getRowCount(); fromRow = toRow) {
-      while (toRow < rows.getRowCount() && vnodes[toRow] == vnodes[fromRow]) {
+    int[] vnodes = input.rows().getVnodes();
+    int outputEnd = 0;
+    for (int fromRow = input.fromRow(), toRow = fromRow; fromRow < input.toRow(); fromRow = toRow) {
+      while (toRow < input.toRow() && vnodes[toRow] == vnodes[fromRow]) {
         toRow++;
       }
       ChangeTable table = tableFinder.apply(fromRow);
+      table.extendSequences(input.rows().getSequence(fromRow), toRow - fromRow);
+      int outputStart = outputEnd;
+      while (outputEnd < output.getRowCount()
+          && output.getVnode(outputEnd) == vnodes[fromRow]
+          && output.getSequence(outputEnd) < table.getEndSequence()) {
+        outputEnd++;
+      }
       TableSize previousSize = table.getSize();
-      table.addRows(rows, this, fromRow, toRow);
+      table.addRows(output, this, outputStart, outputEnd);
       growth = growth.addSize(table.getSize()).subtractSize(previousSize);
     }
     return growth;
@@ -61,8 +75,11 @@ public final class KeyedRows {
     computeOffsets(rows);
     int[] positions = entries;
     System.arraycopy(offsets, 0, positions, 0, rowCount);
-    for (int index : keyIndexes) {
-      ColumnVector column = rows.getColumn(index);
+    for (int position = 0; position < definition.keyIndexes.length; position++) {
+      ColumnVector column = rows.getColumn(definition.keyIndexes[position]);
+      for (int row = 0; definition.hasNullWord[position] && row < rowCount; row++) {
+        words[positions[row]++] = column.isNull(row) ? 1 : 0;
+      }
       for (int vectorIndex = 0; vectorIndex < column.getLongVectorCount(); vectorIndex++) {
         long[] values = column.getLongVector(vectorIndex);
         for (int row = 0; row < rowCount; row++) {
@@ -87,8 +104,22 @@ public final class KeyedRows {
     return hash;
   }
 
+  /** Writes the key at {@code start} to a reserved row. */
+  static void decodeKey(
+      TableDefinition definition, long[] words, int start, RowBatch output, int row) {
+    int wordIndex = start;
+    for (int position = 0; position < definition.keyIndexes.length; position++) {
+      ColumnVector column = output.getColumn(definition.keyIndexes[position]);
+      boolean isNull = definition.hasNullWord[position] && words[wordIndex++] != 0;
+      wordIndex = decodeValue(words, wordIndex, column, row);
+      if (isNull) {
+        column.setNull(row);
+      }
+    }
+  }
+
   /** Writes the value at {@code start} to a reserved row, and returns the index after it. */
-  static int decodeValue(long[] words, int start, ColumnVector output, int row) {
+  private static int decodeValue(long[] words, int start, ColumnVector output, int row) {
     for (int vectorIndex = 0; vectorIndex < output.getLongVectorCount(); vectorIndex++) {
       output.getLongVector(vectorIndex)[row] = words[start + vectorIndex];
     }
@@ -96,6 +127,10 @@ public final class KeyedRows {
       return start + output.getLongVectorCount();
     }
     int length = (int) words[start];
+    if (length == NULL_LENGTH) {
+      output.setNull(row);
+      return start + 1;
+    }
     byte[] data = output.reserveData(row, length);
     int offset = output.getOffsets()[row];
     for (int index = 0; index < length; index++) {
@@ -118,16 +153,15 @@ public final class KeyedRows {
       offsets = new int[entries.length + 1];
     }
     Arrays.fill(offsets, 0, rowCount + 1, 0);
-    int vectorCount = 0;
-    for (int index : keyIndexes) {
+    for (int index : definition.keyIndexes) {
       ColumnVector column = rows.getColumn(index);
-      vectorCount += column.getLongVectorCount();
+
       for (int row = 0; column.getLongVectorCount() == 0 && row < rowCount; row++) {
         offsets[row + 1] += countWords(column.getLength(row));
       }
     }
     for (int row = 0; row < rowCount; row++) {
-      offsets[row + 1] += offsets[row] + vectorCount;
+      offsets[row + 1] += offsets[row] + definition.fixedWordCount;
     }
     int wordCount = offsets[rowCount];
     // The second case frees what a batch of large keys needed.
@@ -141,7 +175,7 @@ public final class KeyedRows {
     int offset = column.getOffsets()[row];
     int endOffset = column.getOffsets()[row + 1];
     int position = start;
-    words[position++] = column.getLength(row);
+    words[position++] = column.isNull(row) ? NULL_LENGTH : column.getLength(row);
     for (; offset + Long.BYTES <= endOffset; offset += Long.BYTES) {
       words[position++] = (long) LONG_VIEW.get(data, offset);
     }

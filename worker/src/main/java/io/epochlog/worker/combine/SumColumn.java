@@ -2,6 +2,7 @@ package io.epochlog.worker.combine;
 
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ final class SumColumn implements CombinedColumn {
 
   SumColumn(ColumnType type) {
     this.type = type;
-    isFloat = FloatValues.isFloat(type);
+    isFloat = type.isFloat();
   }
 
   @Override
@@ -44,7 +45,7 @@ final class SumColumn implements CombinedColumn {
       }
       int entry = entries[row];
       nonNullEntries.set(entry);
-      boolean subtracts = ChangeTable.isRetraction(operationCodes[row]);
+      boolean subtracts = Operation.isRetraction(operationCodes[row]);
       long value = lowBits[row];
       if (!isFloat
           && value != Long.MIN_VALUE

@@ -125,7 +125,7 @@ final class UpsertLayout implements EntryLayout {
   private void setVersion(int entry, ColumnVector versions, int row) {
     boolean isOrdered = !versions.isNull(row);
     long highBits = versions.getLong(row);
-    if (FloatValues.isFloat(versions.getDefinition().type())) {
+    if (versions.getDefinition().type().isFloat()) {
       // Adding positive zero turns negative zero into positive zero.
       double version = FloatValues.getDouble(versions, row) + 0.0;
       isOrdered &= Double.isFinite(version);
@@ -152,7 +152,7 @@ final class UpsertLayout implements EntryLayout {
   }
 
   private boolean isDelete(int entry) {
-    return ChangeTable.isRetraction(positions.getOperationCode(entry));
+    return Operation.isRetraction(positions.getOperationCode(entry));
   }
 
   private int getPrevious(int entry) {

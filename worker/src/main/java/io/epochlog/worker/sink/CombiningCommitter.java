@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.ChangeReader;
+import io.epochlog.worker.combine.TableDefinition;
 import io.epochlog.worker.sink.backlog.CombinedBacklog;
 import io.epochlog.worker.sink.backlog.Combiner;
 import io.epochlog.worker.sink.backlog.CombinerPool;
@@ -62,7 +63,7 @@ final class CombiningCommitter implements Committer {
 
   private final SinkTask sinkTask;
   private final GuardedLoop loop;
-  private final CombiningRule rule;
+  private final TableDefinition definition;
   private final CombinerPool pool;
   private final RowRateLimiter rateLimiter;
   private final Listener listener;
@@ -86,7 +87,7 @@ final class CombiningCommitter implements Committer {
       RowRateLimiter rateLimiter,
       Listener listener) {
     this.sinkTask = sinkTask;
-    this.rule = rule;
+    this.definition = new TableDefinition(sinkTask.query().getOutputSchema(), rule);
     this.pool = pool;
     this.rateLimiter = rateLimiter;
     this.listener = listener;
@@ -212,8 +213,8 @@ final class CombiningCommitter implements Committer {
           new Combiner(
               pool,
               sinkTask.log(),
-              sinkTask.schema(),
-              rule,
+              sinkTask.query(),
+              definition,
               publishedPoints,
               rowCount -> {
                 if (rowCount > 0) {
@@ -287,7 +288,7 @@ final class CombiningCommitter implements Committer {
     Transaction transaction =
         new Transaction(
             selection,
-            new ChangeReader(sinkTask.schema(), selection.tables()),
+            new ChangeReader(definition, selection.tables()),
             loop.getNanoTime(),
             getBacklog().countTables() > selection.tables().size());
     state = new Writing(sink, transaction);

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.isolation.ConnectorFailures;
 import io.epochlog.client.isolation.IsolatedExecutor;
+import io.epochlog.client.query.QueryEvaluator;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.worker.sink.stream.DecodeStep;
@@ -61,6 +62,9 @@ final class SinkCaller {
   private volatile boolean closeFinished;
 
   /** Confined to the executor. */
+  private final QueryEvaluator evaluator;
+
+  /** Confined to the executor. */
   private long appliedLimitBytes;
 
   private @Nullable ScheduledTask watchdog;
@@ -82,6 +86,7 @@ final class SinkCaller {
             sink::createExecutor,
             SinkTaskFailure::copySinkFailure);
     this.lease = new SinkTaskLease(sinkTask, sink);
+    this.evaluator = sinkTask.query().createEvaluator();
   }
 
   /** Creates the sink if necessary, and returns what a connection needs. */
@@ -147,8 +152,11 @@ final class SinkCaller {
         });
   }
 
-  /** Runs {@code producer}, and adds its rows to the open transaction. */
-  CompletableFuture<?> writeRows(RowProducer producer) {
+  /**
+   * Adds the query's output for the rows of {@code producer} to the open transaction, and returns
+   * its row count.
+   */
+  CompletableFuture<Long> writeRows(RowProducer producer) {
     lease.raiseLimit();
     return runTransactionTask(
         "write",
@@ -158,8 +166,17 @@ final class SinkCaller {
           }
           executor.setUsingSharedMemory(true);
           try {
-            producer.produceRows(this::writeBatch);
-            return true;
+            AtomicLong rowCount = new AtomicLong();
+            producer.produceRows(
+                rows ->
+                    evaluator.evaluateRows(
+                        rows,
+                        (output, _, _) -> {
+                          rowCount.addAndGet(output.getRowCount());
+                          batchBytes = rows.getAllocatedBytes();
+                          writeBatch(output);
+                        }));
+            return rowCount.get();
           } finally {
             executor.setUsingSharedMemory(false);
           }
@@ -319,7 +336,9 @@ final class SinkCaller {
   /** Called on the executor. */
   private void writeBatch(RowBatch rows) throws SinkException {
     callStartNanos = sinkTask.getLoop().getNanoTime();
-    batchBytes = rows.getAllocatedBytes();
+    if (rows.isEmpty()) {
+      return;
+    }
     executor.setUsingSharedMemory(false);
     Objects.requireNonNull(connection).writeRows(rows);
     sinkNanos.addAndGet(getCallNanos());

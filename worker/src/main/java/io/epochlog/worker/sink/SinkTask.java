@@ -1,9 +1,8 @@
 package io.epochlog.worker.sink;
 
+import io.epochlog.client.query.SinkQuery;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.GuardedLoop;
-import io.epochlog.core.schema.ColumnSelection;
-import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.VnodeRanges;
@@ -28,7 +27,7 @@ record SinkTask(
     SinkTaskId id,
     String name,
     VnodeRange vnodes,
-    Schema schema,
+    SinkQuery query,
     SinkTaskClient log) {
   static SinkTask create(
       ReaderContext context,
@@ -44,7 +43,9 @@ record SinkTask(
             .formatted(
                 assignment.getJob().getName(), assignment.getSink().getName(), id.getFirstVnode()),
         VnodeRanges.fromMessage(assignment.getTruncation().getVnodes()),
-        Schemas.fromMessage(assignment.getJob().getSchema()),
+        new SinkQuery(
+            Schemas.fromMessage(assignment.getJob().getSchema()),
+            assignment.getSink().getConnector()),
         new SinkTaskClient(context, id, sharedPolls));
   }
 
@@ -66,7 +67,7 @@ record SinkTask(
 
   /** See {@link EpochStream#EpochStream}. */
   EpochStream openStream(StreamRange range, Runnable onChange) {
-    return new EpochStream(log, ColumnSelection.selectAll(schema), range, onChange);
+    return new EpochStream(log, query.getInputColumns(), range, onChange);
   }
 
   /** Sends a report of this worker. */

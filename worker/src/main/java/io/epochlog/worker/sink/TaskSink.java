@@ -26,6 +26,7 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.JobSpec;
@@ -152,9 +153,7 @@ final class TaskSink {
             sinkTask.assignment().getShardIndex(),
             sinkTask.vnodes(),
             listPredecessors(),
-            job.getInitialColumnCount() == 0
-                ? 0
-                : job.getSchema().getColumnsCount() - job.getInitialColumnCount(),
+            QueryPlans.countAddedColumns(job, sinkTask.assignment().getSink().getConnector()),
             sinkTask.assignment().getRewound(),
             createOwnershipContext()));
   }

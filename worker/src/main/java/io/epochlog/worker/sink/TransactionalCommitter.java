@@ -244,10 +244,10 @@ final class TransactionalCommitter implements Committer {
     transaction.lastEpoch = step.getLastEpoch();
     loop.handleOutcome(
         session.sink().writeRows(step::decodeRows),
-        _ -> {
+        outputRowCount -> {
           session.stream().finishStep(step);
 
-          rateLimiter.chargeRows(step.getRowCount());
+          rateLimiter.chargeRows(outputRowCount);
           transaction.lastStepNanos = loop.getNanoTime();
           transaction.rowCount += step.getSliceRowCount();
           transaction.writtenRowCount += step.getRowCount();

@@ -57,7 +57,8 @@ public final class DigestSinkFactory implements SinkFactory {
     // Markers would make every sink task reload the schema after each other sink task's commit.
     return (usesPostgres(options) ? options : options.withOption("table_markers", "false"))
         .withOption("table", options.getString("table", DigestTable.DEFAULT_NAME))
-        .withOption("mode", "increment");
+        .withOption("mode", "increment")
+        .withQuery(null);
   }
 
   private record DigestSink(Sink store, int maxConnections) implements Sink {

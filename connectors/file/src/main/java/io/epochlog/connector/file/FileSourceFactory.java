@@ -26,6 +26,11 @@ public final class FileSourceFactory implements SourceFactory {
   }
 
   @Override
+  public boolean canRetractWholeRows() {
+    return false;
+  }
+
+  @Override
   public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
     return createSource(options, schema, vnodeCount, Set.of());
   }

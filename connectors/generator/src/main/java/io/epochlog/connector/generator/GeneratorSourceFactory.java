@@ -33,6 +33,11 @@ public final class GeneratorSourceFactory implements SourceFactory {
   }
 
   @Override
+  public boolean canRetractWholeRows() {
+    return false;
+  }
+
+  @Override
   public Optional<Schema> getDefaultSchema(ConnectorOptions options) {
     return Optional.of(RowGenerator.createDefaultSchema(GeneratorOptions.parse(options)));
   }

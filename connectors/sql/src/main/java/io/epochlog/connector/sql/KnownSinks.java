@@ -5,7 +5,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.WriterRecord;
@@ -116,7 +116,7 @@ final class KnownSinks {
         .map(
             column ->
                 KeyOrderOptions.formatSignature(
-                    Schemas.fromMessage(job.getSpec().getSchema()), column))
+                    QueryPlans.getOutputSchema(job.getSpec(), sinkOptions.toSpec()), column))
         .ifPresent(record::setVersionSignature);
     addTarget(record, sinkOptions);
   }

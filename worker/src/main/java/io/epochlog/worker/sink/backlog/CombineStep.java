@@ -1,8 +1,10 @@
 package io.epochlog.worker.sink.backlog;
 
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.query.QueryEvaluator;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.worker.combine.KeyedRows;
+import io.epochlog.worker.combine.TableDefinition;
 import io.epochlog.worker.combine.TableSize;
 import io.epochlog.worker.sink.stream.DecodeStep;
 import io.epochlog.worker.sink.stream.SinkTaskFailure;
@@ -12,7 +14,8 @@ import io.epochlog.worker.sink.stream.SinkTaskFailure;
  */
 final class CombineStep {
   private final DecodeStep blocks;
-  private final CombinerPool.TableKind kind;
+  private final QueryEvaluator evaluator;
+  private final TableDefinition definition;
   private final CombinedBacklog backlog;
   private final long freeBytes;
   private final long startNanos;
@@ -22,22 +25,29 @@ final class CombineStep {
 
   CombineStep(
       DecodeStep blocks,
-      CombinerPool.TableKind kind,
+      QueryEvaluator evaluator,
+      TableDefinition definition,
       CombinedBacklog backlog,
       long freeBytes,
       long startNanos) {
     this.blocks = blocks;
-    this.kind = kind;
+    this.evaluator = evaluator;
+    this.definition = definition;
     this.backlog = backlog;
     this.freeBytes = freeBytes;
     this.startNanos = startNanos;
   }
 
   void combineRows() {
-    KeyedRows keyedRows = new KeyedRows(kind.schema());
+    KeyedRows keyedRows = new KeyedRows(definition);
     try {
-      blocks.decodeRows(rows -> addRows(rows, keyedRows));
-    } catch (SinkTaskFailure | SinkException invalidBlock) {
+      blocks.decodeRows(
+          rows ->
+              evaluator.evaluateRows(
+                  rows,
+                  (output, fromRow, toRow) ->
+                      addRows(new KeyedRows.LogRows(rows, fromRow, toRow), output, keyedRows)));
+    } catch (SinkTaskFailure | SinkException invalidRows) {
       // The delivery of the same rows one by one reports it, after committing those before it.
       complete = false;
     }
@@ -47,7 +57,10 @@ final class CombineStep {
     return blocks;
   }
 
-  /** Returns false if the rows did not fit in memory, or a block is invalid. */
+  /**
+   * Returns false if the rows did not fit in memory, a block is invalid, or the query rejects a
+   * row.
+   */
   boolean isComplete() {
     return complete;
   }
@@ -60,18 +73,19 @@ final class CombineStep {
     return decodedBytes;
   }
 
-  private void addRows(RowBatch rows, KeyedRows keyedRows) {
+  private void addRows(KeyedRows.LogRows input, RowBatch rows, KeyedRows keyedRows) {
     decodedBytes += rows.estimateMemoryBytes();
     complete &= growth.allocatedBytes() + rows.estimateMemoryBytes() <= freeBytes;
     if (complete) {
       growth =
           growth.addSize(
               keyedRows.addRows(
+                  input,
                   rows,
                   row ->
                       backlog
-                          .getBacklog(rows.getVnode(row))
-                          .openTable(kind.rule(), rows, row, startNanos)));
+                          .getBacklog(input.rows().getVnode(row))
+                          .openTable(definition, input.rows(), row, startNanos)));
     }
   }
 }

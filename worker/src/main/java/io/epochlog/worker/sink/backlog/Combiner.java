@@ -2,13 +2,14 @@ package io.epochlog.worker.sink.backlog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.query.QueryEvaluator;
+import io.epochlog.client.query.SinkQuery;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnSelection;
-import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.combine.TableDefinition;
 import io.epochlog.worker.sink.stream.DecodeStep;
 import io.epochlog.worker.sink.stream.EpochStream;
 import io.epochlog.worker.sink.stream.ReaderContext;
@@ -52,6 +53,8 @@ public final class Combiner {
   private final ReaderContext context;
   private final SinkTaskClient log;
   private final CombinerPool.TableKind kind;
+  private final ColumnSelection inputColumns;
+  private final QueryEvaluator evaluator;
   private final CombinedBacklog backlog;
   private final VnodePasses passes;
   private final LongConsumer onChange;
@@ -88,18 +91,20 @@ public final class Combiner {
   public Combiner(
       CombinerPool pool,
       SinkTaskClient log,
-      Schema schema,
-      CombiningRule rule,
+      SinkQuery query,
+      TableDefinition definition,
       TruncationPoints start,
       LongConsumer onChange) {
     this.pool = pool;
     this.log = log;
     this.onChange = onChange;
     context = pool.getContext();
-    kind = new CombinerPool.TableKind(log.getSinkId(), schema, rule);
+    kind = new CombinerPool.TableKind(log.getSinkId(), definition);
+    inputColumns = query.getInputColumns();
+    evaluator = query.createEvaluator();
     backlog = pool.addCombiner(this, kind, start);
     passes = new VnodePasses(backlog.getVnodes());
-    bytesPerRow = new RowBatch(schema).getFixedMemoryBytesPerRow();
+    bytesPerRow = new RowBatch(query.getOutputSchema()).getFixedMemoryBytesPerRow();
   }
 
   public CombinedBacklog getBacklog() {
@@ -184,9 +189,7 @@ public final class Combiner {
       long lastEpoch = failedEpochs == null ? Long.MAX_VALUE : failedEpochs.first() - 1;
       StreamRange range =
           backlog.describeRows(passes.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
-      stream =
-          new EpochStream(
-              log, ColumnSelection.selectAll(kind.schema()), range, () -> onChange.accept(0));
+      stream = new EpochStream(log, inputColumns, range, () -> onChange.accept(0));
     }
     if (runningStep != null || (full && stream.isAtBoundary())) {
       stream.fetchAhead();
@@ -198,7 +201,13 @@ public final class Combiner {
         stream.takeStep(new StepLimits(rowCount, stream.isAtBoundary(), Long.MAX_VALUE));
     if (blocks != null) {
       CombineStep step =
-          new CombineStep(blocks, kind, backlog, freeBytes, context.loop().getNanoTime());
+          new CombineStep(
+              blocks,
+              evaluator,
+              kind.definition(),
+              backlog,
+              freeBytes,
+              context.loop().getNanoTime());
       runningStep = step;
       CompletableFuture<Void> outcome =
           CompletableFuture.runAsync(step::combineRows, pool.getExecutor())

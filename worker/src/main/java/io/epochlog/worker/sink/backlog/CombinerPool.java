@@ -1,13 +1,12 @@
 package io.epochlog.worker.sink.backlog;
 
 import com.google.common.base.Suppliers;
-import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.ScheduledTask;
-import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.combine.TableDefinition;
 import io.epochlog.worker.sink.stream.ReaderContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ public final class CombinerPool {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
 
   /** What the tables of a vnode depend on, besides the log. */
-  record TableKind(String sinkId, Schema schema, CombiningRule rule) {}
+  record TableKind(String sinkId, TableDefinition definition) {}
 
   private record ParkedVnode(TableKind kind, int vnode) {}
 

@@ -3,12 +3,12 @@ package io.epochlog.worker.sink.backlog;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
-import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.worker.combine.ChangeTable;
+import io.epochlog.worker.combine.TableDefinition;
 import io.epochlog.worker.combine.TableSize;
 import org.jspecify.annotations.Nullable;
 
@@ -100,9 +100,9 @@ final class VnodeBacklog {
   }
 
   /** Returns the table for the rows from {@code firstRow}. Called by a decode step. */
-  ChangeTable openTable(CombiningRule rule, RowBatch rows, int firstRow, long nowNanos) {
+  ChangeTable openTable(TableDefinition definition, RowBatch rows, int firstRow, long nowNanos) {
     if (open == null) {
-      open = new Segment(new ChangeTable(rule, rows, firstRow), scanned, nowNanos);
+      open = new Segment(new ChangeTable(definition, rows, firstRow), scanned, nowNanos);
     }
     return open.table();
   }

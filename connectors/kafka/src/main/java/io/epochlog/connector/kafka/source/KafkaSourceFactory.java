@@ -35,6 +35,11 @@ public final class KafkaSourceFactory implements SourceFactory {
   }
 
   @Override
+  public boolean canRetractWholeRows() {
+    return false;
+  }
+
+  @Override
   public ConnectorOptions resolveOptions(ConnectorOptions options) throws IOException {
     return TopicSet.parse(options)
         .resolveOptions(

@@ -4,24 +4,36 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.ValueOrder;
 import io.epochlog.core.schema.ColumnType;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The value of each entry's last row. */
-final class LatestValueColumn implements CombinedColumn {
+/** The value of one of each entry's rows. */
+final class ValueColumn implements CombinedColumn {
+  /** Which row that is. All but the first choice skip nulls and retractions. */
+  enum Choice {
+    LAST_ROW,
+    LAST_VALUE,
+    LEAST,
+    GREATEST
+  }
+
   /** The header of an array, and its mean padding. */
   private static final int ARRAY_OVERHEAD_BYTES = 20;
 
-  private final boolean skipsNullsAndRetractions;
+  private final ColumnType type;
+  private final Choice choice;
   private final PackedLongs[] vectors;
   private final BitSet nonNullEntries = new BitSet();
   private byte[] @Nullable [] variableValues = new byte[0][];
   private long variableBytes;
 
-  LatestValueColumn(ColumnType type, boolean skipsNullsAndRetractions) {
-    this.skipsNullsAndRetractions = skipsNullsAndRetractions;
+  ValueColumn(ColumnType type, Choice choice) {
+    this.type = type;
+    this.choice = choice;
     vectors = new PackedLongs[type.getLongVectorCount()];
     Arrays.setAll(vectors, _ -> PackedLongs.createUninitialized());
   }
@@ -43,8 +55,10 @@ final class LatestValueColumn implements CombinedColumn {
       int entry = entries[row];
       boolean isNull = values.isNull(row);
       if (entry < 0
-          || (skipsNullsAndRetractions
-              && (isNull || ChangeTable.isRetraction(operationCodes[row])))) {
+          || (choice != Choice.LAST_ROW
+              && (isNull
+                  || Operation.isRetraction(operationCodes[row])
+                  || !replacesValue(entry, values, row)))) {
         continue;
       }
       nonNullEntries.set(entry, !isNull);
@@ -87,6 +101,26 @@ final class LatestValueColumn implements CombinedColumn {
       byteCount += vectorIndex.getAllocatedBytes();
     }
     return byteCount;
+  }
+
+  private boolean replacesValue(int entry, ColumnVector values, int row) {
+    if (choice == Choice.LAST_VALUE || !nonNullEntries.get(entry)) {
+      return true;
+    }
+    int order = 0;
+    if (vectors.length == 0) {
+      byte[] stored = requireNonNull(variableValues[entry]);
+      int[] offsets = values.getOffsets();
+      order =
+          Arrays.compareUnsigned(
+              values.getData(), offsets[row], offsets[row + 1], stored, 0, stored.length);
+    }
+    for (int index = 0; order == 0 && index < vectors.length; index++) {
+      order =
+          ValueOrder.compareLongs(
+              type, index, values.getLongVector(index)[row], vectors[index].getValue(entry));
+    }
+    return choice == Choice.LEAST ? order < 0 : order > 0;
   }
 
   private void setVariableValue(int entry, ColumnVector values, int row) {

@@ -1,0 +1,100 @@
+package io.epochlog.client.query;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
+import io.epochlog.rpc.proto.QueryPlan;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** Rejects the retractions that a grouped query cannot subtract exactly. */
+final class RetractionCheck {
+  private static final String IGNORE_ADVICE =
+      "to aggregate only the added rows, set retractions: ignore in the sink, and run job update";
+
+  private final QueryPlan plan;
+  private final int[] nonKeyIndexes;
+
+  RetractionCheck(QueryPlan plan, Schema inputSchema) {
+    this.plan = plan;
+    nonKeyIndexes =
+        IntStream.range(0, inputSchema.getColumnCount())
+            .filter(index -> !inputSchema.key().contains(inputSchema.getColumn(index).name()))
+            .toArray();
+  }
+
+  /** Returns whether a delete must be told from one with only a key, which takes all columns. */
+  static boolean needsAllColumns(QueryPlan plan) {
+    return plan.getGrouping().getAcceptsRetractions()
+        && plan.getGrouping().getRetractionPolicy() == RetractionPolicy.CHECK;
+  }
+
+  /** Checks a retraction before the filter, which a delete without its values may fail. */
+  void checkInputRow(RowBatch rows, int row) throws SinkException {
+    if (!plan.getGrouping().getAcceptsRetractions()) {
+      throw createError(rows, row, "is a tombstone, which lacks the row to subtract");
+    }
+    if (needsAllColumns(plan)
+        && rows.getOperation(row) == Operation.DELETE
+        && hasOnlyKey(rows, row)) {
+      throw createError(
+          rows,
+          row,
+          "has only a key, and GROUP BY needs the whole former row; if that row had only nulls,"
+              + " set retractions: trust");
+    }
+  }
+
+  /** Checks the partial aggregate of a retraction. */
+  void checkOutputRow(RowBatch rows, int row) throws SinkException {
+    for (int index = 0; index < plan.getColumnsCount(); index++) {
+      QueryColumn column = plan.getColumns(index);
+      ColumnVector values = rows.getColumn(index);
+      String reason =
+          switch (column.getAggregate()) {
+            case MIN -> "min cannot subtract a value";
+            case MAX -> "max cannot subtract a value";
+            case SUM -> isFinite(values, row) ? null : "sum cannot subtract NaN or infinity";
+            default -> null;
+          };
+      if (reason != null && !values.isNull(row)) {
+        throw createError(
+            rows, row, "affects the column %s, and %s".formatted(column.getName(), reason));
+      }
+    }
+  }
+
+  private boolean hasOnlyKey(RowBatch rows, int row) {
+    for (int index : nonKeyIndexes) {
+      if (!rows.getColumn(index).isNull(row)) {
+        return false;
+      }
+    }
+    return nonKeyIndexes.length > 0;
+  }
+
+  private static boolean isFinite(ColumnVector values, int row) {
+    return switch (values.getDefinition().type().kind()) {
+      case FLOAT32 -> Float.isFinite(values.getFloat(row));
+      case FLOAT64 -> Double.isFinite(values.getDouble(row));
+      default -> true;
+    };
+  }
+
+  private static SinkException createError(RowBatch rows, int row, String problem) {
+    return new SinkException(
+        SinkException.Kind.REJECTED,
+        "query: the retraction (%s) at sequence %d of vnode %d %s; %s"
+            .formatted(
+                rows.getOperation(row).name().toLowerCase(Locale.ROOT),
+                rows.getSequence(row),
+                rows.getVnode(row),
+                problem,
+                IGNORE_ADVICE),
+        null);
+  }
+}

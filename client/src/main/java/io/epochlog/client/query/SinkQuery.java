@@ -1,0 +1,73 @@
+package io.epochlog.client.query;
+
+import io.epochlog.core.schema.ColumnSelection;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.QueryPlans;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryExpression;
+import io.epochlog.rpc.proto.QueryPlan;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Set;
+
+/** What one sink reads of a log, and what it gets. Without a query that is every row. Immutable. */
+public final class SinkQuery {
+  private final Schema logSchema;
+  private final ConnectorSpec sink;
+  private final ColumnSelection inputColumns;
+  private final Schema outputSchema;
+
+  /** Binds the stored query of {@code sink}, if it has one, to the log's present schema. */
+  public SinkQuery(Schema logSchema, ConnectorSpec sink) {
+    this.logSchema = logSchema;
+    this.sink = sink;
+    outputSchema = QueryPlans.getOutputSchema(logSchema, sink);
+    inputColumns =
+        sink.hasQuery() && !RetractionCheck.needsAllColumns(sink.getQuery())
+            ? selectReadColumns(sink.getQuery(), logSchema)
+            : ColumnSelection.selectAll(logSchema);
+  }
+
+  /** Returns the log columns that the evaluator needs. */
+  public ColumnSelection getInputColumns() {
+    return inputColumns;
+  }
+
+  public Schema getOutputSchema() {
+    return outputSchema;
+  }
+
+  /** Creates an evaluator with scratch memory of its own. */
+  public QueryEvaluator createEvaluator() {
+    if (!sink.hasQuery()) {
+      return (rows, consumer) -> consumer.acceptOutput(rows, 0, rows.getRowCount());
+    }
+    return new PlanEvaluator(sink.getQuery(), logSchema, inputColumns.getSchema(), outputSchema);
+  }
+
+  private static ColumnSelection selectReadColumns(QueryPlan plan, Schema logSchema) {
+    Deque<QueryExpression> pending = new ArrayDeque<>();
+    if (plan.hasFilter()) {
+      pending.add(plan.getFilter());
+    }
+    for (QueryColumn column : QueryPlans.listColumns(plan, logSchema)) {
+      if (column.hasValue()) {
+        pending.add(column.getValue());
+      }
+      if (column.hasFilter()) {
+        pending.add(column.getFilter());
+      }
+    }
+    Set<String> names = new HashSet<>();
+    while (!pending.isEmpty()) {
+      QueryExpression expression = pending.remove();
+      if (expression.getOperator() == QueryExpression.Operator.COLUMN) {
+        names.add(logSchema.getColumn(expression.getColumnIndex()).name());
+      }
+      pending.addAll(expression.getOperandsList());
+    }
+    return ColumnSelection.selectColumns(logSchema, names);
+  }
+}

@@ -1,0 +1,134 @@
+package io.epochlog.rpc;
+
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryExpression;
+import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.rpc.proto.SinkSpec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Derives the properties of a sink's rows from its stored query. */
+public final class QueryPlans {
+  private QueryPlans() {}
+
+  /** Returns the schema of the rows that {@code sink} of {@code job} gets. */
+  public static Schema getOutputSchema(JobSpec job, ConnectorSpec sink) {
+    return getOutputSchema(Schemas.fromMessage(job.getSchema()), sink);
+  }
+
+  /** Returns the schema of the rows that {@code sink} gets: {@code logSchema} without a query. */
+  public static Schema getOutputSchema(Schema logSchema, ConnectorSpec sink) {
+    if (!sink.hasQuery()) {
+      return logSchema;
+    }
+    return new Schema(
+        listColumns(sink.getQuery(), logSchema).stream()
+            .map(
+                column ->
+                    new Column(
+                        column.getName(),
+                        column.getAggregate() == QueryColumn.Aggregate.COUNT
+                            ? ColumnType.INT64
+                            : getType(column.getValue(), logSchema)))
+            .toList(),
+        sink.getQuery().getKeyList());
+  }
+
+  /** Returns the output columns, with those that {@code SELECT *} has gained since the planning. */
+  public static List<QueryColumn> listColumns(QueryPlan plan, Schema logSchema) {
+    List<QueryColumn> columns = new ArrayList<>(plan.getColumnsList());
+    if (plan.getFirstAddedColumn() > 0) {
+      for (int index = plan.getFirstAddedColumn(); index < logSchema.getColumnCount(); index++) {
+        columns.add(selectColumn(logSchema, index));
+      }
+    }
+    return columns;
+  }
+
+  /** Returns the output column that copies the log column at {@code columnIndex}. */
+  public static QueryColumn selectColumn(Schema logSchema, int columnIndex) {
+    return QueryColumn.newBuilder()
+        .setName(logSchema.getColumn(columnIndex).name())
+        .setValue(QueryExpression.newBuilder().setColumnIndex(columnIndex))
+        .build();
+  }
+
+  /** Returns the type of {@code value}, which is a column or a time bucket. */
+  public static ColumnType getType(QueryExpression value, Schema logSchema) {
+    return value.getOperator() == QueryExpression.Operator.COLUMN
+        ? logSchema.getColumn(value.getColumnIndex()).type()
+        : ColumnType.TIMESTAMP;
+  }
+
+  /** Returns whether {@code sink} gets the columns that are added to its log. */
+  public static boolean selectsAddedColumns(ConnectorSpec sink) {
+    return !sink.hasQuery() || sink.getQuery().getFirstAddedColumn() > 0;
+  }
+
+  /** Returns how many of the last output columns were added to the log after the submission. */
+  public static int countAddedColumns(JobSpec job, ConnectorSpec sink) {
+    int firstAddedIndex =
+        sink.hasQuery() ? sink.getQuery().getFirstAddedColumn() : job.getInitialColumnCount();
+    return firstAddedIndex == 0 ? 0 : job.getSchema().getColumnsCount() - firstAddedIndex;
+  }
+
+  /**
+   * Returns whether two sinks of {@code job} have no query, or queries that differ only in their
+   * spelling and their retraction policy.
+   */
+  public static boolean haveSameQuery(JobSpec job, ConnectorSpec first, ConnectorSpec second) {
+    if (!first.hasQuery() || !second.hasQuery()) {
+      return first.hasQuery() == second.hasQuery();
+    }
+    Schema logSchema = Schemas.fromMessage(job.getSchema());
+    return normalizePlan(first.getQuery(), logSchema)
+        .equals(normalizePlan(second.getQuery(), logSchema));
+  }
+
+  /**
+   * Returns {@code next} with the columns as they were first planned, or nothing if its query
+   * differs.
+   */
+  public static Optional<SinkSpec> continueQuery(JobSpec job, SinkSpec current, SinkSpec next) {
+    if (!haveSameQuery(job, current.getConnector(), next.getConnector())) {
+      return Optional.empty();
+    }
+    SinkSpec.Builder continued = next.toBuilder();
+    if (next.getConnector().hasQuery()) {
+      QueryPlan stored = current.getConnector().getQuery();
+      continued
+          .getConnectorBuilder()
+          .getQueryBuilder()
+          .clearColumns()
+          .addAllColumns(stored.getColumnsList())
+          .setFirstAddedColumn(stored.getFirstAddedColumn());
+    }
+    return Optional.of(continued.build());
+  }
+
+  /** Returns the error message for an update that would change a sink's query. */
+  public static String describeChange(String sinkName) {
+    return "sink %1$s cannot change its query, because its table would mix two meanings; use sink add --replace %1$s, or add a sink with another table"
+        .formatted(sinkName);
+  }
+
+  private static QueryPlan normalizePlan(QueryPlan plan, Schema logSchema) {
+    QueryPlan.Builder normalized =
+        plan.toBuilder()
+            .clearText()
+            .clearColumns()
+            .addAllColumns(listColumns(plan, logSchema))
+            .setFirstAddedColumn(Integer.signum(plan.getFirstAddedColumn()))
+            .clearDeletesFilteredKeys();
+    if (plan.hasGrouping()) {
+      normalized.getGroupingBuilder().clearRetractionPolicy();
+    }
+    return normalized.build();
+  }
+}

@@ -1,0 +1,227 @@
+package io.epochlog.system.query;
+
+import static io.epochlog.system.TestCluster.JOB_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.system.TestCluster;
+import io.epochlog.system.query.QueryOracle.LogRow;
+import io.epochlog.system.query.RandomQueries.Query;
+import io.epochlog.testing.PostgresServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Runs random queries in PostgreSQL and SQLite sinks, through faults and operations in a seeded
+ * order. After each, every table must equal PostgreSQL's own result of its query.
+ */
+class QueryModelIT {
+  private static final int ROWS_PER_EPOCH = 300;
+
+  private enum Event {
+    KILL_WORKER,
+    KILL_LEADER,
+    RESCALE,
+    OUTAGE,
+    REWIND,
+    UPDATE_JOB
+  }
+
+  private record ModelSink(String name, boolean isSqlite, String options, Query query) {}
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
+
+  private final List<ModelSink> sinks = new ArrayList<>();
+  private final List<LogRow> rows = new ArrayList<>();
+  private final List<Integer> liveIndexes = new ArrayList<>();
+  private final Random random = new Random();
+
+  QueryModelIT() throws IOException {}
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, false"})
+  void keepsEveryTableEqualToTheResultOfPostgres(long seed, boolean retracts) throws Exception {
+    random.setSeed(seed + Long.getLong("seedOffset", 0));
+    addSinks(retracts);
+    cluster.runCommand("job", "submit", writeJob(false));
+    List<Event> events = new ArrayList<>(List.of(Event.values()));
+    Collections.shuffle(events, random);
+    try (EventWriter writer = new EventWriter(cluster)) {
+      writeEpochs(writer, retracts);
+      checkTables();
+      for (Event event : events) {
+        runEvent(event, () -> writeEpochs(writer, retracts));
+        writeEpochs(writer, retracts);
+        checkTables();
+      }
+    }
+  }
+
+  private void addSinks(boolean retracts) {
+    RandomQueries queries = new RandomQueries(random);
+    for (boolean isSqlite : List.of(false, false, true)) {
+      for (boolean includesKey : List.of(false, true)) {
+        addSink(isSqlite, "retractions: check", queries.createGroupedQuery(includesKey, retracts));
+      }
+      addSink(
+          isSqlite, "retractions: ignore", queries.createGroupedQuery(random.nextBoolean(), false));
+      if (retracts) {
+        addSink(isSqlite, "mode: upsert", queries.createFilterQuery(QueryOracle.LATEST_ROWS));
+      } else {
+        addSink(isSqlite, "mode: append", queries.createFilterQuery(QueryOracle.ADDED_ROWS));
+      }
+    }
+  }
+
+  private void addSink(boolean isSqlite, String option, Query query) {
+    sinks.add(
+        new ModelSink(
+            "view_" + sinks.size(),
+            isSqlite,
+            option + ", combine: " + (random.nextInt(4) > 0),
+            query));
+  }
+
+  private void runEvent(Event event, Runnable writeRows) throws Exception {
+    Path backup = event == Event.REWIND ? postgres.createBackup() : Path.of("");
+    writeRows.run();
+    switch (event) {
+      case KILL_WORKER -> cluster.killAndRestartNode("worker-" + random.nextInt(3));
+      case KILL_LEADER -> cluster.killAndRestartNode(cluster.getAdmin().getStatus().getLeader());
+      case RESCALE ->
+          cluster.runCommand(
+              "job", "rescale", JOB_NAME, "--parallelism", Integer.toString(random.nextInt(1, 7)));
+      case OUTAGE -> {
+        postgres.stopImmediately();
+        writeRows.run();
+        cluster.killAndRestartNode("worker-" + random.nextInt(3));
+        writeRows.run();
+        postgres.start();
+      }
+      case REWIND -> {
+        checkTables();
+        postgres.restoreBackup(backup);
+        sinks.stream()
+            .filter(sink -> !sink.isSqlite)
+            .forEach(sink -> cluster.runCommand("sink", "rewind", JOB_NAME, sink.name));
+      }
+      case UPDATE_JOB ->
+          assertThat(cluster.runCommand("job", "update", writeJob(true)))
+              .contains("commit_interval");
+    }
+  }
+
+  private void writeEpochs(EventWriter writer, boolean retracts) {
+    for (int epoch = 0; epoch < 3; epoch++) {
+      int firstIndex = rows.size();
+      // Epochs that mostly retract leave groups with no row, or with only nulls.
+      int retractedPercent = retracts ? random.nextInt(100) : 0;
+      while (rows.size() < firstIndex + ROWS_PER_EPOCH) {
+        if (liveIndexes.isEmpty() || random.nextInt(100) >= retractedPercent) {
+          addRow(Operation.INSERT);
+        } else if (random.nextInt(4) > 0) {
+          retractRow(Operation.DELETE);
+        } else {
+          String card = retractRow(Operation.UPDATE_BEFORE).getFirst();
+          addRow(Operation.UPDATE_AFTER).set(0, card);
+        }
+      }
+      writer.writeEpoch(rows.subList(firstIndex, rows.size()));
+    }
+  }
+
+  private List<@Nullable String> addRow(Operation operation) {
+    liveIndexes.add(rows.size());
+    rows.add(new LogRow(operation, true, EventColumn.createRow(random)));
+    return rows.getLast().values();
+  }
+
+  private List<@Nullable String> retractRow(Operation operation) {
+    int index = liveIndexes.remove(random.nextInt(liveIndexes.size()));
+    LogRow row = rows.get(index);
+    rows.set(index, new LogRow(row.operation(), false, row.values()));
+    rows.add(new LogRow(operation, false, row.values()));
+    return row.values();
+  }
+
+  private void checkTables() throws SQLException {
+    JobStatus job =
+        cluster.waitForJob(
+            "every sink has caught up or stopped",
+            status ->
+                status.getSinksList().stream()
+                    .allMatch(
+                        sink ->
+                            sink.getCommittedRows() == rows.size()
+                                || sink.getLastError().contains("rejected")));
+    assertThat(job.getSinksList()).allMatch(sink -> sink.getCommittedRows() == rows.size());
+    long resultRowCount = 0;
+    try (QueryOracle oracle = new QueryOracle(postgres, rows)) {
+      for (ModelSink sink : sinks) {
+        resultRowCount +=
+            sink.isSqlite
+                ? oracle.assertRows(
+                    sink.query, readSqliteRows(sink, oracle.joinColumnNames(sink.query)))
+                : oracle.assertTable(sink.query, sink.name);
+      }
+    }
+    assertThat(resultRowCount).isGreaterThan(ROWS_PER_EPOCH);
+  }
+
+  private List<List<@Nullable Object>> readSqliteRows(ModelSink sink, String columnNames)
+      throws SQLException {
+    List<List<@Nullable Object>> stored = new ArrayList<>();
+    try (Connection connection = DriverManager.getConnection(getUrl(sink));
+        ResultSet result =
+            connection
+                .createStatement()
+                .executeQuery("SELECT " + columnNames + " FROM " + sink.name)) {
+      while (result.next()) {
+        stored.add(new ArrayList<>());
+        for (int index = 1; index <= result.getMetaData().getColumnCount(); index++) {
+          stored.getLast().add(result.getObject(index));
+        }
+      }
+    }
+    return stored;
+  }
+
+  private String getUrl(ModelSink sink) {
+    return sink.isSqlite
+        ? "jdbc:sqlite:" + cluster.getDirectory().resolve(sink.name + ".db")
+        : postgres.getUrl();
+  }
+
+  private String writeJob(boolean isUpdated) throws IOException {
+    List<String> entries = new ArrayList<>();
+    for (ModelSink sink : sinks) {
+      entries.add(
+          "{name: %1$s, table: %1$s, type: %2$s, url: \"%3$s\", %4$s, commit_interval: %5$s, query: \"%6$s\"}"
+              .formatted(
+                  sink.name,
+                  sink.isSqlite ? "sqlite" : "postgres, user: postgres",
+                  getUrl(sink),
+                  sink.options,
+                  isUpdated ? "50ms" : "0s",
+                  isUpdated
+                      ? sink.query.sql().replace("FROM log", "from  log")
+                      : sink.query.sql()));
+    }
+    return EventWriter.writeJobFile(cluster, entries, isUpdated ? List.of("added") : List.of());
+  }
+}
