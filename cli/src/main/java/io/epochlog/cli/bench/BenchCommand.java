@@ -1,6 +1,5 @@
 package io.epochlog.cli.bench;
 
-import com.google.common.collect.ImmutableMap;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.common.BaseCommand;
@@ -52,6 +51,15 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       paramLabel = "SIZE",
       description = "The job's backlog cap (default: 1TiB, or 16GiB with --rate max).")
   @Nullable String backlogCap;
+
+  @Option(
+      names = "--checkpoint-interval",
+      paramLabel = "DURATION",
+      description = "The job's checkpoint_interval.")
+  @Nullable String checkpointInterval;
+
+  @Option(names = "--retention", paramLabel = "DURATION", description = "The job's retention.")
+  @Nullable String retention;
 
   @Option(names = "--coordinators", paramLabel = "N", description = "Default: 3.")
   int coordinatorCount = 3;
@@ -122,16 +130,20 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       throws IOException {
     // Without a rate, the cap stops writers that outrun the sink. A lower one would limit the rate.
     String defaultCap = load.isPaced() ? "1TiB" : "16GiB";
-    return GeneratorJob.create(
-        directory.resolve("job.yaml"),
-        ImmutableMap.<String, Object>builder()
-            .put("name", "bench")
-            .put("parallelism", load.actorCount)
-            .put("vnodes", load.vnodeCount)
-            .put("backlog_cap", backlogCap == null ? defaultCap : backlogCap)
-            .put("source", load.createGeneratorOptions(startMillis))
-            .put("sinks", List.of(sink.createJobFields(extraSinkFields)))
-            .buildOrThrow());
+    Map<String, Object> fields = new LinkedHashMap<>();
+    fields.put("name", "bench");
+    fields.put("parallelism", load.actorCount);
+    fields.put("vnodes", load.vnodeCount);
+    fields.put("backlog_cap", backlogCap == null ? defaultCap : backlogCap);
+    if (checkpointInterval != null) {
+      fields.put("checkpoint_interval", checkpointInterval);
+    }
+    if (retention != null) {
+      fields.put("retention", retention);
+    }
+    fields.put("source", load.createGeneratorOptions(startMillis));
+    fields.put("sinks", List.of(sink.createJobFields(extraSinkFields)));
+    return GeneratorJob.create(directory.resolve("job.yaml"), fields);
   }
 
   private LocalClusterOptions createClusterOptions() {

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class SinkObserver implements AutoCloseable {
   /** The resolution of freshness and of the catch-up time. */
-  private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final long POLL_INTERVAL_MILLIS = 5;
 
   private final List<Connection> connections = new ArrayList<>();
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
