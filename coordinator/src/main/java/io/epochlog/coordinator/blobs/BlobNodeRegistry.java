@@ -23,9 +23,7 @@ import io.epochlog.rpc.proto.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -40,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** What the blob nodes hold and how much room they have. {@link NodeHealth} says which work. */
 public final class BlobNodeRegistry {
   /** After this long, a node's heartbeats are expected to show a committed length. */
-  private static final Duration MAX_INVENTORY_LAG = Duration.ofSeconds(5);
+  static final Duration MAX_INVENTORY_LAG = Duration.ofSeconds(5);
 
   /** Exceeds the longest interval between heartbeats. A new leader lowers no spread before. */
   private static final Duration MAX_HEARTBEAT_GAP = Duration.ofMillis(700);
@@ -52,7 +50,7 @@ public final class BlobNodeRegistry {
   private final NavigableMap<String, BlobNodeSession> sessions = new TreeMap<>();
   private final Set<String> upNodeIds = new HashSet<>();
   private final Set<String> registeringNodeIds = new HashSet<>();
-  private final LinkedHashMap<Long, Long> growthActiveNanos = new LinkedHashMap<>();
+  private final RecentGrowth growth;
   private final Multiset<String> domainSizes = TreeMultiset.create();
   private PlacementTargets targets = PlacementTargets.NONE;
   private List<String> unusableNodeIds = List.of();
@@ -67,6 +65,7 @@ public final class BlobNodeRegistry {
     this.evidence = evidence;
     this.term = term;
     commands = new CommandQueue(term);
+    growth = new RecentGrowth(term);
   }
 
   /** Records a heartbeat, and returns the reply without its repair tasks. */
@@ -156,7 +155,7 @@ public final class BlobNodeRegistry {
 
   /** Marks silent nodes as down and recomputes where blobs may go. */
   void updateNodes() {
-    Map<String, Long> unreportedBytes = sumUnreportedBytes();
+    Map<String, Long> unreportedBytes = growth.sumUnreportedBytes(this);
     List<StorageNode> known = new ArrayList<>();
     sessions.forEach(
         (nodeId, session) -> {
@@ -199,10 +198,7 @@ public final class BlobNodeRegistry {
         !guard.hasError()
             && (allHadTimeToReport || known.size() == term.getState().getBlobNodes().size())
             && PlacementTargets.canHoldBlob(working, getMinDomainCount());
-    while (!growthActiveNanos.isEmpty()
-        && term.hasElapsed(growthActiveNanos.firstEntry().getValue(), MAX_INVENTORY_LAG)) {
-      growthActiveNanos.pollFirstEntry();
-    }
+    growth.removeExpiredGrowth();
   }
 
   /** Rows that have credit must be saved, so excluded nodes and the reserve are a last resort. */
@@ -243,26 +239,6 @@ public final class BlobNodeRegistry {
   /** Returns the fewest domains that a blob may span: two, unless three are fully usable. */
   int getMinDomainCount() {
     return allowsReducedSpread ? PlacementTargets.MIN_DOMAIN_COUNT : BlobTable.REPLICA_COUNT;
-  }
-
-  /**
-   * Heartbeats lag behind checkpoints, and space that a checkpoint took must not be granted again.
-   */
-  private Map<String, Long> sumUnreportedBytes() {
-    Map<String, Long> byteCounts = new HashMap<>();
-    for (long blobId : growthActiveNanos.keySet()) {
-      BlobRecord blob = term.getState().getBlobs().findBlob(blobId);
-      if (blob == null) {
-        continue;
-      }
-      for (String nodeId : blob.getNodeIdsList()) {
-        long byteCount = blob.getCommittedLength() - getReportedLength(nodeId, blobId);
-        if (byteCount > 0 && hasCompleteReplica(nodeId, blob)) {
-          byteCounts.merge(nodeId, byteCount, Long::sum);
-        }
-      }
-    }
-    return byteCounts;
   }
 
   /** A node that is draining or stays down counts only while no other can take its replicas. */
@@ -313,7 +289,7 @@ public final class BlobNodeRegistry {
 
   /** Notes that the committed lengths of these blobs may now exceed the reported ones. */
   void recordGrowth(List<BlobExtent> extents) {
-    extents.forEach(extent -> growthActiveNanos.putLast(extent.getBlobId(), term.getActiveNanos()));
+    growth.recordGrowth(extents);
   }
 
   /**
@@ -483,10 +459,8 @@ public final class BlobNodeRegistry {
         || (isRelayed(nodeId) && getSession(nodeId).holdsAcknowledgedBytes(blob.getBlobId()))) {
       return true;
     }
-    Long grownActiveNanos = growthActiveNanos.get(blob.getBlobId());
-    return grownActiveNanos != null
-        && isUp(nodeId)
-        && getSession(nodeId).getInventoryActiveNanos() <= grownActiveNanos;
+    return isUp(nodeId)
+        && growth.hasGrownSince(blob.getBlobId(), getSession(nodeId).getInventoryActiveNanos());
   }
 
   /** Deletes surplus replicas whose blobs have three complete ones and are not {@code copying}. */
@@ -529,7 +503,14 @@ public final class BlobNodeRegistry {
 
   /** Finds the replicas of blobs that were deleted with their log. */
   public void findDeletions() {
-    sessions.values().forEach(session -> session.findDeletions(term.getState().getBlobs()));
+    sessions.values().forEach(BlobNodeSession::startFastScan);
+  }
+
+  /** Returns whether a node is out of service, or has reported a loss since {@code activeNanos}. */
+  boolean mayHaveLostReplicasSince(long activeNanos) {
+    return !unusableNodeIds.isEmpty()
+        || sessions.values().stream()
+            .anyMatch(session -> session.getLastLossActiveNanos() >= activeNanos);
   }
 
   /** Describes each registered node. */

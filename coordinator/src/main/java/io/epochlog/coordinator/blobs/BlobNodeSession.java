@@ -2,6 +2,7 @@ package io.epochlog.coordinator.blobs;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
@@ -21,9 +22,10 @@ final class BlobNodeSession {
   /** Keeps sums over all nodes within a {@code long}. */
   private static final long MAX_FREE_BYTES = 1L << 48;
 
-  /** Deletions that no event announced, as after an unknown outcome, are found this often. */
+  /** Deletions that no event announced, as after an unknown outcome, are sought this often. */
   private static final int HEARTBEATS_PER_SCAN = 40;
 
+  private static final int SCANNED_REPLICAS_PER_HEARTBEAT = 64;
   private static final int MAX_DELETIONS_PER_REPLY = 4096;
 
   private static final int MAX_REPLICAS_PER_STEP = 256;
@@ -53,6 +55,10 @@ final class BlobNodeSession {
   private long copiedChunkCount;
   private long copyProgressActiveNanos;
   private long highestBlobId;
+  private long lastLossActiveNanos;
+  private long[] scanBlobIds = {};
+  private int unscannedCount;
+  private int scanBatchSize;
   private boolean hasInventory;
   private boolean hasHadInventory;
 
@@ -97,8 +103,13 @@ final class BlobNodeSession {
       surplusBlobIds.clear();
       hasInventory = true;
       hasHadInventory = true;
+      lastLossActiveNanos = activeNanos;
     }
     for (ReplicaLength replica : heartbeat.getReplicasList()) {
+      if (replica.getLength() < getLength(replica.getBlobId())
+          && !blobs.isDeleted(replica.getBlobId())) {
+        lastLossActiveNanos = activeNanos;
+      }
       if (replica.getDamaged()) {
         growthByBlobId.put(replica.getBlobId(), false);
       }
@@ -118,8 +129,13 @@ final class BlobNodeSession {
         .removeIf(truncation -> getLength(truncation.getBlobId()) <= truncation.getLength());
     evictedBlobIds.retainAll(lengths.keySet());
     if (heartbeat.getHeartbeatNumber() % HEARTBEATS_PER_SCAN == 0) {
-      findDeletions(blobs);
+      if (unscannedCount == 0) {
+        startScan(SCANNED_REPLICAS_PER_HEARTBEAT);
+      }
       growthByBlobId.keySet().removeIf(blobId -> isFinal(blobs.findBlob(blobId)));
+    }
+    for (int count = Math.min(unscannedCount, scanBatchSize); count > 0; count--) {
+      classifyReplica(scanBlobIds[--unscannedCount], blobs);
     }
     return true;
   }
@@ -198,8 +214,23 @@ final class BlobNodeSession {
     }
   }
 
-  void findDeletions(BlobTable blobs) {
-    lengths.keySet().forEach(blobId -> classifyReplica(blobId, blobs));
+  /** Classifies every replica again, as fast as replies can carry the deletions. */
+  void startFastScan() {
+    startScan(MAX_DELETIONS_PER_REPLY);
+  }
+
+  /**
+   * Each heartbeat continues the scan, so that the leader's pauses do not grow with the backlog.
+   */
+  private void startScan(int batchSize) {
+    scanBlobIds = Longs.toArray(lengths.keySet());
+    unscannedCount = scanBlobIds.length;
+    scanBatchSize = batchSize;
+  }
+
+  /** Returns when a heartbeat was last a full inventory, or showed a shorter replica of a blob. */
+  long getLastLossActiveNanos() {
+    return lastLossActiveNanos;
   }
 
   /** Schedules the deletion of the surplus replicas of blobs that are {@code safeElsewhere}. */

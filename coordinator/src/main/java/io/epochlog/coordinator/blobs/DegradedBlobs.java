@@ -51,16 +51,24 @@ final class DegradedBlobs {
   private long lastSweptBlobId;
   private boolean hasSweptAllBlobs;
 
+  /** When the current sweep started. */
+  private long sweepActiveNanos;
+
+  private long previousSweepActiveNanos;
+
   DegradedBlobs(Term term, BlobNodeRegistry nodes) {
     this.term = term;
     this.nodes = nodes;
     blobs = term.getState().getBlobs();
   }
 
-  /** Classifies the next blobs. */
+  /** Classifies the next blobs: few, unless a replica may have been lost. */
   void sweepBlobs() {
     int maxCount =
-        Math.clamp(blobs.getBlobCount() / STEPS_PER_SWEEP, MIN_BLOBS_PER_STEP, MAX_BLOBS_PER_STEP);
+        defects.isEmpty() && !nodes.mayHaveLostReplicasSince(previousSweepActiveNanos)
+            ? MIN_BLOBS_PER_STEP
+            : Math.clamp(
+                blobs.getBlobCount() / STEPS_PER_SWEEP, MIN_BLOBS_PER_STEP, MAX_BLOBS_PER_STEP);
     int sweptCount = 0;
     for (BlobRecord blob : Iterables.limit(blobs.getBlobsAfter(lastSweptBlobId), maxCount)) {
       recordDefect(blob.getBlobId(), findDefect(blob));
@@ -71,6 +79,8 @@ final class DegradedBlobs {
     if (sweptCount < maxCount) {
       lastSweptBlobId = 0;
       hasSweptAllBlobs = true;
+      previousSweepActiveNanos = sweepActiveNanos;
+      sweepActiveNanos = term.getActiveNanos();
       abortedBytesByLogId = sweptAbortedBytes;
       sweptAbortedBytes = new HashMap<>();
       List<Long> deletedIds =

@@ -4,15 +4,18 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.math.LongMath;
 import io.epochlog.coordinator.blobs.BlobService;
+import io.epochlog.coordinator.plan.AvailableWorker;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.DefaultReadBudget;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.BarrierWindow;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.id.LogId;
 import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
@@ -23,10 +26,10 @@ import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +43,8 @@ final class ClusterController {
 
   private static final Duration MAX_ANNOUNCED_BARRIER_DELAY = Duration.ofSeconds(1);
 
+  private record UsableNodes(List<AvailableWorker> workers, List<String> unusableBlobNodeIds) {}
+
   private final Term term;
   private final CommandQueue backgroundCommands;
   private final FeatureLevelController featureLevels;
@@ -49,11 +54,13 @@ final class ClusterController {
   private final DefaultReadBudget defaultReadBudget;
 
   private final LongPolls assignmentPolls;
-  private final SortedMap<String, JobController> jobsByLogId = new TreeMap<>();
+  private final Map<LogId, JobController> jobsByLogId = new LinkedHashMap<>();
   private final BarrierWindow barrierWindow = new BarrierWindow();
 
   private long lastFlushActiveNanos;
   private long lastStorageUpdateActiveNanos;
+  private UsableNodes usableNodes = new UsableNodes(List.of(), List.of());
+  private boolean isAnnouncementScheduled;
   private boolean initializing;
   private boolean tickDeferred;
 
@@ -72,7 +79,7 @@ final class ClusterController {
                 term.getOptions()
                     .pollTimeouts()
                     .getHeartbeatTimeout(workers.estimateAvailableCount()));
-    term.setAssignmentListener(() -> term.getLoop().execute(this::announceAssignments));
+    term.setAssignmentListener(this::announceAssignments);
   }
 
   /**
@@ -86,12 +93,7 @@ final class ClusterController {
     if (tickDeferred) {
       advanceReadBudget();
     } else {
-      advanceState(
-          term.hasElapsed(
-              lastStorageUpdateActiveNanos,
-              term.getOptions()
-                  .pollTimeouts()
-                  .getStorageUpdateInterval(blobs.getNodes().getUpNodeCount())));
+      advanceState(/* isForced= */ false);
     }
   }
 
@@ -99,27 +101,46 @@ final class ClusterController {
    * Compares what is running with the replicated state and the live nodes, and acts on the rest.
    */
   void advanceState() {
-    advanceState(/* updateStorage= */ true);
+    advanceState(/* isForced= */ true);
   }
 
-  private void advanceState(boolean updateStorage) {
+  /** Unless {@code isForced}, the work that grows with the cluster runs only when it is due. */
+  private void advanceState(boolean isForced) {
     initializeMetadata();
     health.advanceState();
     workers.updateWorkers();
     removeDroppedJobs();
-    if (updateStorage) {
+    PollTimeouts timeouts = term.getOptions().pollTimeouts();
+    if (isForced
+        || term.hasElapsed(
+            lastStorageUpdateActiveNanos,
+            timeouts.getStorageUpdateInterval(
+                blobs.getNodes().getUpNodeCount(), jobsByLogId.size()))) {
+      term.updateActorCounts();
       lastStorageUpdateActiveNanos = term.getActiveNanos();
       blobs.advanceState();
       blobs.getDisks().updateBudget(this::getJob);
     }
-    term.getState().getLogs().forEach(log -> getJob(log).advanceState());
+    advanceJobs(isForced);
     defaultReadBudget.advanceState();
-    if (term.getOptions().pollTimeouts().isLargeGroup(workers.estimateAvailableCount())
+    if (timeouts.isLargeGroup(workers.estimateAvailableCount())
         && barrierWindow.shouldReleaseHeartbeats(getNanosUntilBarrier())) {
       assignmentPolls.releaseAll();
     }
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();
+  }
+
+  /** A change of the usable nodes concerns every job at once. */
+  private void advanceJobs(boolean isForced) {
+    UsableNodes previous = usableNodes;
+    usableNodes =
+        new UsableNodes(workers.getAvailableWorkers(), blobs.getNodes().getUnusableNodeIds());
+    Duration checkInterval =
+        isForced || !usableNodes.equals(previous)
+            ? Duration.ZERO
+            : term.getOptions().pollTimeouts().getJobCheckInterval(jobsByLogId.size());
+    term.getState().getLogs().forEach(log -> getJob(log).handleTick(checkInterval));
   }
 
   /**
@@ -140,12 +161,19 @@ final class ClusterController {
     defaultReadBudget.advanceState();
   }
 
-  private void flushBackgroundCommands() {
+  /** Many jobs leave no gap between checkpoints, and a large entry would delay some of them. */
+  private Duration getBackgroundInterval() {
+    if (term.shouldBatchCheckpoints()) {
+      return Duration.ZERO;
+    }
     boolean checkpointOpen =
         jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isCheckpointOpen());
+    return BACKGROUND_INTERVAL.multipliedBy(checkpointOpen ? 2 : 1);
+  }
+
+  private void flushBackgroundCommands() {
     if (backgroundCommands.hasWaitingCommands()
-        && term.hasElapsed(
-            lastFlushActiveNanos, BACKGROUND_INTERVAL.multipliedBy(checkpointOpen ? 2 : 1))) {
+        && term.hasElapsed(lastFlushActiveNanos, getBackgroundInterval())) {
       lastFlushActiveNanos = term.getActiveNanos();
       backgroundCommands.flushCommands();
     }
@@ -218,7 +246,7 @@ final class ClusterController {
 
   JobController getJob(LogState log) {
     return jobsByLogId.computeIfAbsent(
-        log.getId().toString(),
+        log.getId(),
         _ -> new JobController(term, log, workers, blobs, backgroundCommands, defaultReadBudget));
   }
 
@@ -266,7 +294,15 @@ final class ClusterController {
   }
 
   private void announceAssignments() {
-    assignmentPolls.releaseUpdated();
+    if (!isAnnouncementScheduled) {
+      isAnnouncementScheduled = true;
+      term.getLoop()
+          .execute(
+              () -> {
+                isAnnouncementScheduled = false;
+                assignmentPolls.releaseUpdated();
+              });
+    }
   }
 
   private void initializeMetadata() {
@@ -286,9 +322,8 @@ final class ClusterController {
 
   private void removeDroppedJobs() {
     for (JobController job : List.copyOf(jobsByLogId.values())) {
-      String logId = job.getLog().getId().toString();
-      if (term.getState().findLog(logId) == null) {
-        jobsByLogId.remove(logId);
+      if (job.getLog().isDropped()) {
+        jobsByLogId.remove(job.getLog().getId());
         job.stop();
         blobs.getNodes().findDeletions();
         term.invalidateAssignments();

@@ -28,6 +28,7 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ final class JobController implements DiskController.Job {
   private final RateMeter savedRows = new RateMeter();
   private final RateMeter savedBytes = new RateMeter();
   private final RateMeter backlogBytes = new RateMeter();
+  private long lastTickNanos = Long.MIN_VALUE;
   private long rejectedReportCount;
   private Shortage lastShortage = Shortage.DISKS;
   private OptionalLong lastShorteningActiveNanos = OptionalLong.empty();
@@ -77,6 +79,7 @@ final class JobController implements DiskController.Job {
     Runnable listener =
         () -> {
           blobs.recordCheckpoint(log);
+          recordSavedTotals();
           logLocator.announceCheckpoint();
           sinksById.values().forEach(entry -> entry.readers().advanceCommits());
         };
@@ -84,7 +87,27 @@ final class JobController implements DiskController.Job {
     writers = new WriterController(term, log, workers, blobs, backgroundCommands, listener);
   }
 
-  void advanceState() {
+  /**
+   * Checks everything once in each {@code checkInterval}, at an offset that differs between jobs.
+   * The other ticks serve only polls and open phases.
+   */
+  void handleTick(Duration checkInterval) {
+    long intervalNanos = checkInterval.toNanos();
+    long previousNanos = lastTickNanos;
+    lastTickNanos = term.getActiveNanos() + Integer.toUnsignedLong(log.getId().hashCode());
+    if (checkInterval.compareTo(term.getOptions().tickInterval()) <= 0
+        || previousNanos / intervalNanos != lastTickNanos / intervalNanos) {
+      advanceState();
+      return;
+    }
+    writers.advanceUnlessSteady();
+    externalWriters.advanceState();
+    locator.releaseExpiredPolls();
+    readBudget.advanceState();
+    sinksById.values().forEach(entry -> entry.readers().advanceCommits());
+  }
+
+  private void advanceState() {
     writers.advanceState();
     externalWriters.advanceState();
     locator.advanceState();
@@ -106,9 +129,14 @@ final class JobController implements DiskController.Job {
       }
       entry.committedRows().recordTotal(nowNanos, sink.getCommittedRowCount());
     }
+    recordSavedTotals();
+    backlogBytes.recordTotal(nowNanos, log.getBacklogBytes());
+  }
+
+  private void recordSavedTotals() {
+    long nowNanos = term.getLoop().getNanoTime();
     savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows());
     savedBytes.recordTotal(nowNanos, log.getSaved().getTotalBytes());
-    backlogBytes.recordTotal(nowNanos, log.getBacklogBytes());
   }
 
   void stop() {

@@ -52,15 +52,22 @@ public final class LogLocator {
     polls =
         new LongPolls(
             term.getLoop(),
-            () -> term.getOptions().pollTimeouts().getLogTimeout(countSinkTasks(log)));
+            () ->
+                term.getOptions()
+                    .pollTimeouts()
+                    .getLogTimeout(term.getActorCounts().sinkTaskCount()));
     advanceState();
   }
 
-  /** Moves the start of the tail and answers polls that have timed out. Called on each tick. */
+  /** Moves the start of the tail and answers polls that have timed out. */
   public void advanceState() {
     Duration tailWindow = term.getOptions().tailWindow();
     firstTailEpoch = findFirstEpochWithin(tailWindow);
     firstCurrentEpoch = findFirstEpochWithin(tailWindow.dividedBy(CURRENT_WINDOWS_PER_TAIL));
+    releaseExpiredPolls();
+  }
+
+  public void releaseExpiredPolls() {
     polls.releaseExpired();
   }
 

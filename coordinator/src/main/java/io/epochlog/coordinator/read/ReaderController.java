@@ -127,7 +127,8 @@ public final class ReaderController {
     delivered = log.isDelivered(sink);
     if (needsReaders != log.needsReaders(sink)) {
       needsReaders = !needsReaders;
-      term.invalidateAssignments();
+      term.invalidateAssignments(
+          sinkTasksByWorker.keySet().stream().map(WorkerIdentity::getNodeId).toList());
     }
     List<AvailableWorker> available = workers.getAvailableWorkers(sink.getId().toString());
     if (needsReaders
@@ -225,7 +226,7 @@ public final class ReaderController {
                     .setMinReportIntervalMs(
                         term.getOptions()
                             .pollTimeouts()
-                            .getSinkTaskReportInterval(sinkTasks.size())
+                            .getSinkTaskReportInterval(term.getActorCounts().sinkTaskCount())
                             .toMillis())
                     .build());
   }

@@ -164,7 +164,7 @@ final class SinkTaskScheduler {
     reviewIntervalMillis =
         Math.clamp(
             Math.max(
-                REVIEW_MILLIS_PER_SINK_TASK * sessions.size(),
+                REVIEW_MILLIS_PER_SINK_TASK * term.getActorCounts().sinkTaskCount(),
                 moveCounts.length / VNODES_PER_REVIEW_MILLI),
             MIN_REVIEW_INTERVAL_MILLIS,
             MAX_REVIEW_INTERVAL_MILLIS);

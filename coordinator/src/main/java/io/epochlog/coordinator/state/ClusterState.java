@@ -200,6 +200,7 @@ public final class ClusterState {
   public void removeLog(LogState log) {
     catalog.recordDrop(log);
     blobs.deleteBlobs(log);
+    log.markDropped();
     logsById.remove(log.getId().toString());
     retiredIds.add(log.getId().toString());
   }

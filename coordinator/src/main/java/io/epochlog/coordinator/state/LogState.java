@@ -41,6 +41,7 @@ public final class LogState {
   private JobSpec spec;
   private boolean paused;
   private boolean inputEnded;
+  private boolean dropped;
   private long committedEpoch;
   private long nextEpoch;
   private long nextDueAtMillis;
@@ -126,6 +127,15 @@ public final class LogState {
   @StateMachineOnly
   public CheckpointChains getChains() {
     return chains;
+  }
+
+  /** Returns whether a command has removed this log from the state. */
+  public boolean isDropped() {
+    return dropped;
+  }
+
+  void markDropped() {
+    dropped = true;
   }
 
   public boolean isPaused() {

@@ -17,6 +17,7 @@ import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -38,6 +39,9 @@ public final class CommandQueue {
           .build()
           .toByteString();
 
+  /** Lets the checkpoints of jobs with the same barrier time share a log entry. */
+  private static final Duration CHECKPOINT_LINGER = Duration.ofMillis(8);
+
   private record Submission(
       Command command, ByteString encoded, CompletableFuture<CommandResult> result) {}
 
@@ -46,6 +50,7 @@ public final class CommandQueue {
   private final int maxInFlightCount;
   private int inFlightCount;
   private boolean flushRequested;
+  private boolean isLingering;
 
   /** Creates an empty queue with one entry in flight. */
   public CommandQueue(Term term) {
@@ -88,7 +93,18 @@ public final class CommandQueue {
         addSubmission(
             Command.newBuilder().setCommitCheckpoint(checkpoint).build(),
             encodeField(Command.COMMIT_CHECKPOINT_FIELD_NUMBER, encoded));
-    flushCommands();
+    if (!term.shouldBatchCheckpoints()) {
+      flushCommands();
+    } else if (!isLingering) {
+      isLingering = true;
+      term.getLoop()
+          .schedule(
+              CHECKPOINT_LINGER,
+              () -> {
+                isLingering = false;
+                flushCommands();
+              });
+    }
     return result;
   }
 

@@ -23,6 +23,11 @@ public record PollTimeouts(Duration periodPerCaller) {
 
   private static final Duration MAX_BLOB_HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
+  /**
+   * With two ticks and the longest review interval of a sink, its memory demand does not expire.
+   */
+  private static final Duration MAX_JOB_CHECK_INTERVAL = Duration.ofMillis(350);
+
   /** Above the default checkpoint interval, so that each checkpoint costs a caller one poll. */
   private static final Duration MAX_PERIOD = CoordinatorClient.MAX_POLL_DURATION.minusMillis(200);
 
@@ -57,8 +62,14 @@ public record PollTimeouts(Duration periodPerCaller) {
   }
 
   /** Returns the least time between two ticks that recompute the blob nodes' states and space. */
-  public Duration getStorageUpdateInterval(int nodeCount) {
-    return getBlobHeartbeatInterval(nodeCount).dividedBy(3);
+  public Duration getStorageUpdateInterval(int nodeCount, int jobCount) {
+    return getBlobHeartbeatInterval(Math.max(nodeCount, jobCount)).dividedBy(3);
+  }
+
+  /** Returns the time between two complete checks of a job while no event concerns it. */
+  public Duration getJobCheckInterval(int jobCount) {
+    return Comparators.min(
+        MAX_JOB_CHECK_INTERVAL, periodPerCaller.multipliedBy(jobCount).dividedBy(5));
   }
 
   /** Returns whether the messages of {@code callerCount} callers would delay a checkpoint. */

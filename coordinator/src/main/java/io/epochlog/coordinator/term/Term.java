@@ -33,6 +33,9 @@ public final class Term {
   /** With two, a checkpoint rarely waits for that of another job, and a burst is still batched. */
   private static final int SHARED_ENTRIES_IN_FLIGHT = 2;
 
+  /** By default, checkpoints are batched from 62 jobs on. */
+  private static final int JOBS_PER_CALLER = 2;
+
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ReplicatedLog log;
@@ -48,6 +51,7 @@ public final class Term {
   private final long firstAssignmentVersion;
   private long assignmentVersion;
   private Runnable assignmentListener = () -> {};
+  private ActorCounts actorCounts;
   private boolean stopped;
 
   /** Starts the term's clock. */
@@ -64,6 +68,7 @@ public final class Term {
     this.options = options;
     this.stateMachine = stateMachine;
     this.eventLogger = eventLogger;
+    actorCounts = ActorCounts.countActors(stateMachine.getState());
     lastTickNanos = loop.getNanoTime();
     // A random origin keeps a worker from mistaking another term's version for this one's.
     assignmentVersion = random.nextLong(1, Long.MAX_VALUE / 2);
@@ -119,6 +124,23 @@ public final class Term {
 
   public ClusterState getState() {
     return stateMachine.getState();
+  }
+
+  /** Returns the counts at the last {@link #updateActorCounts}. */
+  public ActorCounts getActorCounts() {
+    return actorCounts;
+  }
+
+  public void updateActorCounts() {
+    actorCounts = ActorCounts.countActors(getState());
+  }
+
+  /**
+   * Returns whether so many jobs take checkpoints that they should share packets and log entries.
+   * See journal/decisions/many-jobs.md.
+   */
+  public boolean shouldBatchCheckpoints() {
+    return options.pollTimeouts().isLargeGroup(actorCounts.writingJobCount() / JOBS_PER_CALLER);
   }
 
   MetadataStateMachine getStateMachine() {

@@ -104,6 +104,9 @@ final class CheckpointPipeline {
   void recordCommit(long epoch) {
     completions.recordCompletion(epoch);
     timer.recordCommit();
+    if (term.shouldBatchCheckpoints()) {
+      schedule.alignNextBarrier();
+    }
     schedule.recordCheckpoint();
   }
 

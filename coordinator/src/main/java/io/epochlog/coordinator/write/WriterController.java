@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,7 @@ public final class WriterController {
   private final WriterFailureDetector failureDetector;
   private final LongPolls reportReplies;
   private WriterState state = new WriterState.Idle();
+  private Plan assignedPlan;
   private long rollbackCount;
   private boolean deadlineStarted;
 
@@ -79,12 +81,20 @@ public final class WriterController {
     this.blobs = blobs;
     disks = blobs.getDisks();
     this.onCheckpoint = onCheckpoint;
+    assignedPlan = log.getWriters().getPlan();
     group = new WriterGroupManager(term, log, workers);
     checkpoints =
         new CheckpointPipeline(term, log, blobs.getNodes(), backgroundCommands, this::advanceState);
     polls =
         new WriterPolls(
-            term, log, blobs, term.getOptions().pollTimeouts()::getWriterTimeout, new PollDriver());
+            term,
+            log,
+            blobs,
+            () ->
+                term.getOptions()
+                    .pollTimeouts()
+                    .getWriterTimeout(term.getActorCounts().writerCount()),
+            new PollDriver());
     reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     failureDetector = new WriterFailureDetector(term, log, workers, blobs.getNodes());
     if (group.canAdoptWriters()) {
@@ -95,9 +105,7 @@ public final class WriterController {
     }
   }
 
-  /**
-   * Checks timeouts and takes the next step. Called on each tick and after a change of settings.
-   */
+  /** Checks timeouts and takes the next step. Called on ticks and after a change of settings. */
   public void advanceState() {
     if (term.isStopped() || !log.getSpec().hasSource()) {
       return;
@@ -126,6 +134,15 @@ public final class WriterController {
       case WriterState.Cutting(WriterGeneration current) when current.areReportsComplete() ->
           commitCheckpoint(current);
       default -> {}
+    }
+  }
+
+  /** Between checkpoints a timer issues the barrier, so writers with credit need only answers. */
+  public void advanceUnlessSteady() {
+    if (log.hasInputEnded() || (state instanceof WriterState.Running && !polls.isBackpressured())) {
+      polls.releaseExpired();
+    } else {
+      advanceState();
     }
   }
 
@@ -346,7 +363,7 @@ public final class WriterController {
           WriterGeneration started = WriterGeneration.startGeneration(term, log, kind);
           changeState(new WriterState.Starting(started));
           polls.setCreditHolders(started.getSessions().listSessions());
-          term.invalidateAssignments();
+          invalidateAssignments();
           term.recordEvent(
               "job "
                   + log.getSpec().getName()
@@ -415,18 +432,28 @@ public final class WriterController {
               + ": the input ended in epoch "
               + log.getCommittedEpoch());
       dropGeneration();
-      term.invalidateAssignments();
+      invalidateAssignments();
     } else if (group.needsRescale(current)) {
       startGeneration(PhaseKind.RESCALE);
     }
+  }
+
+  /** Concerns only the workers of the last assigned plan and of the current one. */
+  private void invalidateAssignments() {
+    Plan previous = assignedPlan;
+    assignedPlan = log.getWriters().getPlan();
+    term.invalidateAssignments(
+        Stream.of(previous, assignedPlan)
+            .flatMap(plan -> plan.getGroupsList().stream())
+            .map(actors -> actors.getWorker().getNodeId())
+            .toList());
   }
 
   private void awaitCommand(CompletableFuture<CommandResult> result, Runnable onApplied) {
 
     result.whenComplete(
         (_, failure) -> {
-          if (state instanceof WriterState.Stopped
-              || !log.equals(term.getState().findLog(log.getId().toString()))) {
+          if (state instanceof WriterState.Stopped || log.isDropped()) {
             return;
           }
 
@@ -435,7 +462,7 @@ public final class WriterController {
             advanceState();
           } else {
             abortGeneration(RpcException.convertFailure(failure).getError().getMessage());
-            term.invalidateAssignments();
+            invalidateAssignments();
           }
         });
   }

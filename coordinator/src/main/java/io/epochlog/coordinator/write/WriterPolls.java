@@ -7,13 +7,14 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Serves the polls of one log's writers, with their credit. A writer with a large grant is answered
@@ -44,6 +45,10 @@ public final class WriterPolls {
   /** More than a writer stores during the longest poll. */
   private static final long LONG_POLL_CREDIT_BYTES = 256L << 20;
 
+  /** Among many jobs, credit is ample if it lasts this long at the whole job's recent rate. */
+  private static final long AMPLE_CREDIT_MILLIS = 4_000;
+
+  private static final long MIN_AMPLE_CREDIT_BYTES = 256 << 10;
   private static final Duration BATCH_INTERVAL = Duration.ofMillis(5);
   private static final int MIN_BATCH_SIZE = 5;
 
@@ -56,22 +61,19 @@ public final class WriterPolls {
   private final LongPolls shortPolls;
   private final LongPolls longPolls;
   private List<WriterSession> creditHolders = List.of();
+  private long backpressuredCount;
   private Conditions conditions = new Conditions(List.of(), 0, true);
 
-  /** {@code longTimeouts} maps the writer count to the timeout of a poll with a large grant. */
+  /** {@code longTimeout} is the timeout of a poll with a large grant. */
   public WriterPolls(
-      Term term,
-      LogState log,
-      BlobService blobs,
-      IntFunction<Duration> longTimeouts,
-      Driver driver) {
+      Term term, LogState log, BlobService blobs, Supplier<Duration> longTimeout, Driver driver) {
     this.term = term;
     this.log = log;
     this.driver = driver;
     blobNodes = blobs.getNodes();
     disks = blobs.getDisks();
     shortPolls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
-    longPolls = new LongPolls(term.getLoop(), () -> longTimeouts.apply(creditHolders.size()));
+    longPolls = new LongPolls(term.getLoop(), longTimeout);
   }
 
   public List<WriterSession> getCreditHolders() {
@@ -80,6 +82,8 @@ public final class WriterPolls {
 
   public void setCreditHolders(List<WriterSession> sessions) {
     creditHolders = sessions;
+    backpressuredCount =
+        sessions.stream().filter(session -> session.getLastPoll().getBackpressured()).count();
     credit.setHolders(sessions.stream().map(WriterSession::getCredit).toList());
   }
 
@@ -95,7 +99,9 @@ public final class WriterPolls {
 
   /** Records {@code poll}, unless a newer one has overtaken it. */
   public void recordPoll(WriterSession session, PollWriterRequest poll) {
+    boolean wasBackpressured = session.getLastPoll().getBackpressured();
     if (session.recordPoll(poll, term.getActiveNanos())) {
+      backpressuredCount += Boolean.compare(poll.getBackpressured(), wasBackpressured);
       credit.recordStartBytes(session.getCredit(), poll.getStartStoredBytes());
       credit.confirmLimit(session.getCredit(), poll.getHeldCreditBytes());
     }
@@ -106,7 +112,7 @@ public final class WriterPolls {
       WriterSession session, PollWriterRequest poll, boolean hasUpdate) {
     return (canHoldLong(session) ? longPolls : shortPolls)
         .answerPoll(
-            hasUpdate || poll.getPollNumber() <= 1 || canUnblockWriter(session),
+            () -> hasUpdate || poll.getPollNumber() <= 1 || canUnblockWriter(session),
             () -> createResponse(driver.getSession(poll.getWriter())));
   }
 
@@ -122,9 +128,18 @@ public final class WriterPolls {
       releaseAll();
     } else if (creditHolders.stream().anyMatch(this::canUnblockWriter)) {
       shortPolls.releaseAll();
+      longPolls.releaseUpdated();
     }
+    releaseExpired();
+  }
+
+  void releaseExpired() {
     shortPolls.releaseExpired();
     longPolls.releaseExpired();
+  }
+
+  boolean isBackpressured() {
+    return backpressuredCount > 0;
   }
 
   void releaseAll() {
@@ -159,14 +174,31 @@ public final class WriterPolls {
   }
 
   /**
-   * Returns whether the writer has confirmed a large grant that came with the current conditions.
+   * Returns whether the writer has confirmed a grant that came with the current conditions, and
+   * that a new one would not improve.
    */
   private boolean canHoldLong(WriterSession session) {
     CreditTable.Account account = session.getCredit();
-    return account.getGrantedLimitBytes() - account.getStoredBytes() >= LONG_POLL_CREDIT_BYTES
-        && session.getLastPoll().getHeldCreditBytes() == account.getGrantedLimitBytes()
-        && !session.getLastPoll().getBackpressured()
-        && session.hasReceived(conditions);
+    if (session.getLastPoll().getHeldCreditBytes() != account.getGrantedLimitBytes()
+        && conditions.hasAvailableBytes()) {
+      return false;
+    }
+    boolean hasManyJobs = term.shouldBatchCheckpoints();
+    return session.hasReceived(conditions)
+        && (session.getLastPoll().getBackpressured()
+            ? hasManyJobs && !conditions.hasAvailableBytes()
+            : account.getGrantedLimitBytes() - account.getStoredBytes()
+                >= (hasManyJobs ? estimateAmpleCredit() : LONG_POLL_CREDIT_BYTES));
+  }
+
+  /** Many jobs have small shares. A writer that exceeds this waits for the end of one poll. */
+  private long estimateAmpleCredit() {
+    long checkpointBytes =
+        log.getHistory().findLastRecord().map(CheckpointRecord::getStoredBytes).orElse(0L);
+    long checkpointCount =
+        Math.ceilDiv(AMPLE_CREDIT_MILLIS, Math.max(1, log.getSpec().getCheckpointIntervalMs()));
+    return Math.clamp(
+        checkpointBytes * checkpointCount, MIN_AMPLE_CREDIT_BYTES, LONG_POLL_CREDIT_BYTES);
   }
 
   /** Returns whether a writer waits for credit that it would now get. */

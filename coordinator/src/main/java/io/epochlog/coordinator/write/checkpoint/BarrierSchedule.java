@@ -12,6 +12,8 @@ public final class BarrierSchedule {
   /** Covers answering a writer's poll and receiving its next one on a slow core, twice over. */
   private static final long LEAD_NANOS_PER_WRITER = 2_000_000;
 
+  private static final long ALIGNMENT_NANOS = Duration.ofMillis(25).toNanos();
+
   private final EventLoop loop;
   private final LogState log;
   private boolean started;
@@ -73,6 +75,16 @@ public final class BarrierSchedule {
     }
     if (cutNanos - oldestDueNanos < 0) {
       oldestDueNanos = cutNanos;
+    }
+  }
+
+  /**
+   * Moves the next barrier to the preceding multiple of 25 ms, so that it shares packets and a log
+   * entry with those of other jobs. Later barriers then keep their interval.
+   */
+  public void alignNextBarrier() {
+    if (getIntervalNanos() % ALIGNMENT_NANOS == 0) {
+      nextDueNanos -= Math.floorMod(nextDueNanos, ALIGNMENT_NANOS);
     }
   }
 

@@ -95,7 +95,7 @@ public final class ExternalController {
     commands = new CommandQueue(term, MAX_IN_FLIGHT_ENTRIES);
     owners = new WriterOwners(term, log);
     space = new StagingSpace(log, blobs.getDisks());
-    polls = new WriterPolls(term, log, blobs, _ -> PollTimeouts.SHORT_TIMEOUT, new PollDriver());
+    polls = new WriterPolls(term, log, blobs, () -> PollTimeouts.SHORT_TIMEOUT, new PollDriver());
   }
 
   /**
