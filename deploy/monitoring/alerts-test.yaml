@@ -5,6 +5,20 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - series: 'epochlog_metadata_time_to_limit_seconds{job="epochlog",instance="c0"}'
+        values: 4000x20 3000x60
+    alert_rule_test:
+      - {alertname: EpochlogMetadataNearLimit, eval_time: 5m}
+      - alertname: EpochlogMetadataNearLimit
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, severity: page}
+            exp_annotations:
+              summary: The coordinators' heap holds the metadata of less than one more hour of backlog.
+              runbook: docs/runbook.md#long-sink-outage
+
+  - interval: 15s
+    input_series:
       - series: 'epochlog_job_source_retention_used_ratio{job="epochlog",instance="c0",job_name="events"}'
         values: 0.4x20 0.6x60
       - series: 'epochlog_job_source_unmeasured_splits{job="epochlog",instance="c0",job_name="events"}'

@@ -87,6 +87,14 @@ groups:
           summary: "Job {{ $labels.job_name }} reaches its backlog cap within an hour."
           runbook: docs/runbook.md#long-sink-outage
 
+      - alert: EpochlogMetadataNearLimit
+        expr: min by (job) (epochlog_metadata_time_to_limit_seconds) < 3600
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The coordinators' heap holds the metadata of less than one more hour of backlog."
+          runbook: docs/runbook.md#long-sink-outage
+
       - alert: EpochlogInputRejected
         expr: max by (job, job_name) (epochlog_job_input_rejected) == 1
         for: 1m

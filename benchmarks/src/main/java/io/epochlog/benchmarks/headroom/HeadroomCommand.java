@@ -50,7 +50,7 @@ import picocli.CommandLine.ScopeType;
     showDefaultValues = true,
     description = "Measure real coordinators under many lightweight workers or a long backlog.")
 public final class HeadroomCommand extends BaseCommand implements Callable<Integer> {
-  private static final String JOB_NAME = "headroom";
+
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(20);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -58,7 +58,10 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
 
   @Mixin LoadOptions load = new LoadOptions();
 
-  @Option(names = "--actors", paramLabel = "N")
+  @Option(names = "--jobs", paramLabel = "N")
+  int jobCount = 1;
+
+  @Option(names = "--actors", paramLabel = "N", description = "For each job.")
   int actorCount = 4_000;
 
   @Option(names = "--vnodes", paramLabel = "N", description = "Each has its own split.")
@@ -107,7 +110,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
       try (AdminClient admin =
           AdminClient.create(ClusterConfig.readFile(deploymentDirectory.resolve("client.yaml")))) {
         measurePeriods(admin, period -> measureCheckpoints(admin, period));
-        admin.dropJob(JOB_NAME, /* discardUndelivered= */ true);
+        listJobNames().forEach(name -> admin.dropJob(name, /* discardUndelivered= */ true));
       }
     }
     return ExitCode.OK;
@@ -147,7 +150,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   private void measurePeriods(AdminClient admin, Consumer<String> measurePeriod) {
     waitForStatus(admin, this::areOnlyLightNodesUp);
     warmUpLoadGenerator(admin);
-    submitJob(admin, actorCount);
+    listJobNames().forEach(name -> submitJob(admin, name, actorCount));
     Polling.sleepFor(SETTLING_TIME);
     measurePeriod.accept("at the start");
     if (load.backlog.isPositive()) {
@@ -173,15 +176,19 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
    * their heartbeats, which separate worker processes would not.
    */
   private void warmUpLoadGenerator(AdminClient admin) {
-    submitJob(admin, WARM_UP_ACTOR_COUNT);
+    submitJob(admin, "warm-up", WARM_UP_ACTOR_COUNT);
     waitForStatus(admin, status -> status.getJobs(0).getCommittedEpoch() >= 3);
-    admin.dropJob(JOB_NAME, /* discardUndelivered= */ true);
+    admin.dropJob("warm-up", /* discardUndelivered= */ true);
   }
 
-  private void submitJob(AdminClient admin, int parallelism) {
+  private List<String> listJobNames() {
+    return IntStream.range(0, jobCount).mapToObj(index -> "headroom" + index).toList();
+  }
+
+  private void submitJob(AdminClient admin, String name, int parallelism) {
     JobSpec.Builder job =
         JobSpec.newBuilder()
-            .setName(JOB_NAME)
+            .setName(name)
             .setParallelism(parallelism)
             .setVnodeCount(vnodeCount)
             .setCheckpointIntervalMs(INTERVAL.toMillis())
@@ -204,12 +211,25 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     admin.submitJob(request.build());
   }
 
+  /** Adds the blobs that the leader expects for the outage, at the blob age that it chooses. */
   private void fillBacklog(AdminClient admin) {
-    long blobCount = load.workerCount * load.backlog.toSeconds() / LightNodes.SECONDS_PER_BLOB;
-    UpdateJobRequest.Builder update = UpdateJobRequest.newBuilder().setJobName(JOB_NAME);
-    admin.updateJob(update.setCheckpointIntervalMs(1).build());
-    waitForStatus(admin, status -> status.getBlobCount() >= blobCount);
-    admin.updateJob(update.setCheckpointIntervalMs(INTERVAL.toMillis()).build());
+    long remainingSeconds =
+        Math.max(0, admin.getStatus().getSecondsToMetadataLimit() - load.backlog.toSeconds());
+    setInterval(admin, LightNodes.FILL_INTERVAL);
+    waitForStatus(admin, status -> status.getSecondsToMetadataLimit() <= remainingSeconds);
+    setInterval(admin, INTERVAL);
+  }
+
+  /** Spreads the jobs' barriers over {@code interval}, as separate submissions do. */
+  private void setInterval(AdminClient admin, Duration interval) {
+    for (String name : listJobNames()) {
+      admin.updateJob(
+          UpdateJobRequest.newBuilder()
+              .setJobName(name)
+              .setCheckpointIntervalMs(interval.toMillis())
+              .build());
+      Polling.sleepFor(interval.dividedBy(jobCount));
+    }
   }
 
   private void measureLocalProcesses(AdminClient admin, LocalCluster cluster, String period) {
@@ -275,12 +295,20 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     leader.startProcess();
   }
 
-  private static Latencies.Summary fetchLatencies(AdminClient admin, long startMillis) {
+  private Latencies.Summary fetchLatencies(AdminClient admin, long startMillis) {
     long endMillis = System.currentTimeMillis();
-    waitForStatus(admin, status -> status.getJobs(0).getLastCheckpoint().getDueAtMs() > endMillis);
-    CheckpointHistory history = new CheckpointHistory();
-    history.addCheckpoints(admin.getHistory(JOB_NAME, 0));
-    return history.computeLatencies(startMillis, endMillis, INTERVAL).computeSummary();
+    waitForStatus(
+        admin,
+        status ->
+            status.getJobsList().stream()
+                .allMatch(job -> job.getLastCheckpoint().getDueAtMs() > endMillis));
+    Latencies latencies = new Latencies();
+    for (String name : listJobNames()) {
+      CheckpointHistory history = new CheckpointHistory();
+      history.addCheckpoints(admin.getHistory(name, 0));
+      latencies.addAll(history.computeLatencies(startMillis, endMillis, INTERVAL));
+    }
+    return latencies.computeSummary();
   }
 
   private static void waitForStatus(AdminClient admin, Predicate<GetStatusResponse> condition) {

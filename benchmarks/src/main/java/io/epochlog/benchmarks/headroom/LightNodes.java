@@ -8,10 +8,9 @@ import java.time.Duration;
 /** Starts lightweight nodes in this process. Their threads are daemons, and end with it. */
 final class LightNodes {
   static final String ID_PREFIX = "light-";
-  static final int SECONDS_PER_BLOB = 30;
 
-  /** Fills the checkpoint history too, in the time that it takes to fill a day of blobs. */
-  private static final int SEGMENTS_PER_BACKLOG_BLOB = 4;
+  /** At this checkpoint interval a writer closes a blob with each segment. */
+  static final Duration FILL_INTERVAL = Duration.ofMillis(500);
 
   private LightNodes() {}
 
@@ -35,10 +34,7 @@ final class LightNodes {
     for (int i = 0; i < count; i++) {
       String nodeId = ID_PREFIX + "worker-" + host + "-" + i;
       new LightWorker(new PollingClient(runtime, credentials, nodeId), nodeId)
-          .start(
-              lengthSender,
-              backlog.isPositive() ? SEGMENTS_PER_BACKLOG_BLOB : SECONDS_PER_BLOB,
-              backlog.isZero());
+          .start(lengthSender, backlog.isZero());
     }
   }
 }

@@ -21,7 +21,7 @@ final class LightWorker {
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).setIncarnation(1).build();
   }
 
-  void start(BlobLengthSender lengthSender, int segmentsPerBlob, boolean sinkAvailable) {
+  void start(BlobLengthSender lengthSender, boolean sinkAvailable) {
     Supplier<Request.Builder> poll =
         () ->
             Request.newBuilder()
@@ -43,8 +43,7 @@ final class LightWorker {
                             writer.getStartPhase().getLogId()
                                 + " "
                                 + writer.getStartPhase().getGeneration())) {
-                          new LightWriter(client, identity, writer, lengthSender, segmentsPerBlob)
-                              .start();
+                          new LightWriter(client, identity, writer, lengthSender).start();
                         }
                       }
                       for (ReaderAssignment sinkTask :

@@ -28,6 +28,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Answers each barrier at once, with rows in every vnode and a new offset for every split. */
 final class LightWriter {
   private static final int INDEX_BYTES = 1_000;
+  private static final int MIN_SECONDS_PER_BLOB = 30;
 
   /** From a barrier's announcement. A real writer replaces its standby 100 ms after the segment. */
   private static final Duration ROTATION_DELAY = Duration.ofMillis(200);
@@ -36,7 +37,7 @@ final class LightWriter {
   private final WriterAssignment assignment;
   private final WriterId id;
   private final BlobLengthSender lengthSender;
-  private final int segmentsPerBlob;
+
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
   private long pollNumber;
   private long barrierEpoch;
@@ -44,17 +45,17 @@ final class LightWriter {
   private long lastSegmentEpoch;
   private long blobLength;
   private int blobSegmentCount;
+  private long segmentsPerBlob = MIN_SECONDS_PER_BLOB;
 
   LightWriter(
       PollingClient client,
       WorkerIdentity worker,
       WriterAssignment assignment,
-      BlobLengthSender lengthSender,
-      int segmentsPerBlob) {
+      BlobLengthSender lengthSender) {
     this.client = client;
     this.assignment = assignment;
     this.lengthSender = lengthSender;
-    this.segmentsPerBlob = segmentsPerBlob;
+
     id =
         WriterId.newBuilder()
             .setLogId(assignment.getStartPhase().getLogId())
@@ -63,7 +64,7 @@ final class LightWriter {
             .build();
     lastSegmentEpoch = findStartEpoch(assignment);
     // As in a real writer, the first blob lasts between half and all of the usual time.
-    blobSegmentCount = ThreadLocalRandom.current().nextInt(segmentsPerBlob / 2);
+    blobSegmentCount = ThreadLocalRandom.current().nextInt(MIN_SECONDS_PER_BLOB / 2);
   }
 
   /** An aborted epoch's number is not used again, so it may lie before the start phase's. */
@@ -120,6 +121,11 @@ final class LightWriter {
     creditLimitBytes = poll.getCreditLimitBytes();
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
+      long intervalMillis = poll.getNextBarrierInMs() - poll.getBarrierDelayUs() / 1_000;
+      segmentsPerBlob =
+          intervalMillis <= LightNodes.FILL_INTERVAL.toMillis() + 1
+              ? 1
+              : Math.max(MIN_SECONDS_PER_BLOB, poll.getMaxBlobAgeMs() / 1_000);
       long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
       // Built ahead, or the writers of one machine would queue for its processors at the segment.
       ReportPhaseRequest report = createSegmentReport(barrierEpoch);
@@ -178,7 +184,7 @@ final class LightWriter {
     segment.addExtents(
         BlobExtent.newBuilder().setBlobId(blob.getBlobId()).setLength(blobLength).setIndex(index));
     lengthSender.recordLength(blob, blobLength);
-    if (++blobSegmentCount == segmentsPerBlob) {
+    if (++blobSegmentCount >= segmentsPerBlob) {
       segment.addClosedBlobIds(blobs.remove().getBlobId());
       blobSegmentCount = 0;
       blobLength = 0;

@@ -58,6 +58,7 @@ final class ClusterMetrics {
         "Disk space, for one replica, that is divided among the jobs.",
         labels,
         (double) status.getDiskCapacityBytes());
+    addMetadata(status);
     metrics.addFlag(
         "repair_blocked",
         "1 while full disks or failed copies prevent a new replica.",
@@ -235,5 +236,25 @@ final class ClusterMetrics {
                     "1 for the current state and 0 for the others.",
                     labels.add("state", state),
                     state.equals(currentState)));
+  }
+
+  private void addMetadata(GetStatusResponse status) {
+    metrics.addGauge(
+        "metadata_used_bytes",
+        "The estimated heap that the metadata takes on the leader.",
+        Labels.EMPTY,
+        (double) status.getMetadataUsedBytes());
+    metrics.addGauge(
+        "metadata_limit_bytes",
+        "The heap that the metadata may take.",
+        Labels.EMPTY,
+        (double) status.getMetadataLimitBytes());
+    if (status.hasSecondsToMetadataLimit()) {
+      metrics.addGauge(
+          "metadata_time_to_limit_seconds",
+          "The time until the metadata limit throttles jobs, if every sink stopped now.",
+          Labels.EMPTY,
+          (double) status.getSecondsToMetadataLimit());
+    }
   }
 }

@@ -61,6 +61,12 @@ public final class StatusJson {
     writeOptionalString("repair_error", status.getRepairError());
     json.writeNumberProperty("disk_capacity_bytes", status.getDiskCapacityBytes());
     writeOptionalString("disk_warning", status.getDiskWarning());
+    json.writeNumberProperty("metadata_used_bytes", status.getMetadataUsedBytes());
+    json.writeNumberProperty("metadata_limit_bytes", status.getMetadataLimitBytes());
+    writeOptionalNumber(
+        "seconds_to_metadata_limit",
+        status.hasSecondsToMetadataLimit(),
+        status.getSecondsToMetadataLimit());
     json.writeNumberProperty("historical_read_budget", status.getHistoricalReadBudget());
     writeObjects("nodes", status.getNodesList(), this::writeNode);
     writeObjects("jobs", status.getJobsList(), this::writeJob);

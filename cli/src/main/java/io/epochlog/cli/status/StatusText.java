@@ -106,11 +106,26 @@ public final class StatusText {
             .addRow("nodes up", nodeCounts)
             .addRow("replication", formatReplication(status))
             .addRow("version", formatVersions(status));
+    if (status.getMetadataLimitBytes() > 0) {
+      facts.addRow("metadata", formatMetadata(status));
+    }
     addProblems(facts, "repair ", List.of(), status.getRepairError());
     Stream.of(status.getSpreadWarning(), status.getDiskWarning())
         .filter(warning -> !warning.isEmpty())
         .forEach(warning -> facts.addRow("warning", warning));
     return "Cluster: leader %s\n".formatted(status.getLeader()) + facts.formatRows(INDENT);
+  }
+
+  private static String formatMetadata(GetStatusResponse status) {
+    String usage =
+        formatBytes(status.getMetadataUsedBytes())
+            + " of "
+            + formatBytes(status.getMetadataLimitBytes());
+    return status.hasSecondsToMetadataLimit()
+        ? "%s; lasts %s if every sink stops"
+            .formatted(
+                usage, formatDuration(Duration.ofSeconds(status.getSecondsToMetadataLimit())))
+        : usage;
   }
 
   private static String formatVersions(GetStatusResponse status) {

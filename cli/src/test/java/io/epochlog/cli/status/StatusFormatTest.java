@@ -15,6 +15,18 @@ import tools.jackson.databind.json.JsonMapper;
 
 class StatusFormatTest {
   @Test
+  void saysHowLongTheMetadataLasts() {
+    assertThat(
+            StatusText.formatStatus(
+                createOutageStatus()
+                    .setMetadataUsedBytes(100 << 20)
+                    .setMetadataLimitBytes(528 << 20)
+                    .setSecondsToMetadataLimit(47_100)
+                    .build()))
+        .contains("metadata     100.0 MiB of 528.0 MiB; lasts 13h 5m if every sink stops");
+  }
+
+  @Test
   void answersTheQuestionsOfAnOutage() {
     assertThat(StatusText.formatStatus(createOutageStatus().build()))
         .isEqualTo(

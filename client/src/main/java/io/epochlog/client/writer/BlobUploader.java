@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.writer.SlowReplicaPolicy.Decision;
@@ -68,6 +69,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private @Nullable ScheduledTask policyTimer;
   private long policyDueNanos;
   private long maxBlobBytes;
+  private Duration maxBlobAge;
   private long queuedBytes;
   private long inFlightBytes;
   private boolean flushRequested;
@@ -80,6 +82,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.context = context;
     this.options = context.uploadOptions;
     this.maxBlobBytes = options.maxBlobBytes();
+    this.maxBlobAge = options.maxBlobAge();
     this.loop = loop;
     this.listener = listener;
     this.policy = context.replicaPolicy;
@@ -148,6 +151,10 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   void setMaxBlobBytes(long byteCount) {
     maxBlobBytes = Math.min(byteCount, options.maxBlobBytes());
     endOpenBlobIfDue();
+  }
+
+  void setMaxBlobAge(Duration age) {
+    maxBlobAge = Comparators.max(age, options.maxBlobAge());
   }
 
   void setUnusableNodes(List<String> nodeIds) {
@@ -248,7 +255,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
 
   private void sendAppend(TargetBlob blob) {
     if (blob.sentLength == 0) {
-      loop.schedule(options.maxBlobAge(), () -> expireBlob(blob));
+      loop.schedule(maxBlobAge, () -> expireBlob(blob));
       blob.rotationNanos = loop.getNanoTime() + drawRotationAgeNanos();
     }
     List<Frame> frames = new ArrayList<>();
@@ -275,7 +282,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
 
   /** The writers of a generation start together, so the first age is random to spread them out. */
   private long drawRotationAgeNanos() {
-    long ageNanos = options.maxBlobAge().toNanos() / 20 * 19;
+    long ageNanos = maxBlobAge.toNanos() / 20 * 19;
     boolean first = !sentFirstAppend;
     sentFirstAppend = true;
     return first ? context.random.nextLong(ageNanos / 2, ageNanos + 1) : ageNanos;

@@ -119,6 +119,7 @@ public final class CoordinatorSession implements AutoCloseable {
   private void handlePollResponse(PollWriterResponse response) {
     segments.setUnusableNodes(response.getUnusableNodeIdsList());
     segments.setMaxBlobBytes(response.getMaxBlobBytes());
+    segments.setMaxBlobAge(Duration.ofMillis(response.getMaxBlobAgeMs()));
     segments.setCreditLimit(response.getCreditLimitBytes());
     driver.handlePollResponse(response);
     driver.handleCapacity();

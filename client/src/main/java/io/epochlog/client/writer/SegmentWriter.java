@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -150,6 +151,11 @@ public final class SegmentWriter implements AutoCloseable {
     if (byteCount > 0) {
       uploader.setMaxBlobBytes(byteCount);
     }
+  }
+
+  /** Sets the age at which later blobs end, if it exceeds {@link UploadOptions#maxBlobAge}. */
+  void setMaxBlobAge(Duration age) {
+    uploader.setMaxBlobAge(age);
   }
 
   /** Returns why uploads wait, or an empty string. */

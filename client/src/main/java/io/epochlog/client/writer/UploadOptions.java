@@ -13,7 +13,7 @@ import java.time.Duration;
  * @param maxHedgeDelay the greatest such time, unless appends are slow, switches are frequent or
  *     the append is large
  * @param maxBlobBytes a blob is rotated at this size
- * @param maxBlobAge or this long after its first append
+ * @param maxBlobAge or this long after its first append, unless the coordinator allows longer
  * @param maxSegmentsPerBlob or after this many segment indexes
  */
 public record UploadOptions(

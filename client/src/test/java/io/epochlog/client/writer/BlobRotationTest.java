@@ -108,6 +108,21 @@ class BlobRotationTest {
   }
 
   @Test
+  void rotatesAtTheAgeThatTheCoordinatorAllows() {
+    try (WriterFixture fixture = new WriterFixture(4)) {
+      fixture.coordinator.updateWriters(state -> state.setMaxBlobAgeMs(100_000));
+      fixture.runForMillis(2000);
+      Set<Long> blobIds = new TreeSet<>();
+      for (int epoch = 0; epoch < 20; epoch++) {
+        fixture.appendRow(0, 10);
+        blobIds.addAll(getBlobIds(fixture.completeCheckpoint(NO_STALL)));
+        fixture.runForMillis(10_000);
+      }
+      assertThat(blobIds).hasSizeBetween(2, 3);
+    }
+  }
+
+  @Test
   void closesIdleBlobByAgeAndAllocatesNothing() {
     try (WriterFixture fixture = new WriterFixture(4)) {
       fixture.appendRow(0, 10);

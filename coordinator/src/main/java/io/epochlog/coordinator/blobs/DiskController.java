@@ -58,6 +58,9 @@ public final class DiskController {
   /** Placement and moves can even out the disks only to within one blob. */
   private static final int MIN_BLOBS_PER_NODE = 32;
 
+  /** A writer ends a blob at this size, whatever the leader allows. */
+  private static final long WRITER_MAX_BLOB_BYTES = 512 << 20;
+
   /** No other job is named as the cause of a limit that reaches this part of the share. */
   private static final double MIN_INTACT_SHARE_FRACTION = 0.9;
 
@@ -68,7 +71,8 @@ public final class DiskController {
       long storedBytes,
       Usage usage,
       Allocation allocation,
-      Optional<String> throttlingCause) {
+      Optional<String> throttlingCause,
+      Duration maxBlobAge) {
     String getName() {
       return log.getSpec().getName();
     }
@@ -113,6 +117,7 @@ public final class DiskController {
         nodes.getTargets().nodes().stream().mapToLong(StorageNode::totalBytes).min().orElse(0);
     List<Long> releases = budget.listReleases();
     MetadataBudget metadata = new MetadataBudget(term);
+    BlobAgePolicy ages = new BlobAgePolicy(term.getState(), metadata.getMaxBlobCount());
     boolean isDeleting = usages.stream().anyMatch(usage -> usage.reclaimableBytes() > 0);
     spaceShort =
         releases.stream().anyMatch(byteCount -> byteCount > 0)
@@ -136,7 +141,8 @@ public final class DiskController {
               getStoredBytes(log),
               usages.get(index),
               budget.getAllocation(index),
-              metadata.findThrottlingCause(log)));
+              metadata.findThrottlingCause(log),
+              ages.getMaxAge(log)));
       if (releases.get(index) > 0 && mayRelease) {
         jobs.apply(log).shortenRetention(releases.get(index), Shortage.DISKS);
       } else if (measuredDeletions && !isDeleting && metadata.needsRelease(log)) {
@@ -175,6 +181,27 @@ public final class DiskController {
     return Math.min(
         smallestNodeBytes / MIN_BLOBS_PER_NODE,
         getAllocation(log).limitBytes() / LIMIT_PER_OPEN_BLOBS / Math.max(1, writerCount));
+  }
+
+  /** Returns the age at which the writers of {@code log} end a blob, or zero if unknown. */
+  public Duration getMaxBlobAge(LogState log) {
+    Entry entry = entries.get(log);
+    return entry == null ? Duration.ZERO : entry.maxBlobAge();
+  }
+
+  /** Adds the size of the metadata, and how long it would last if every sink stopped now. */
+  public void describeMetadata(Function<LogState, Job> jobs, GetStatusResponse.Builder status) {
+    MetadataBudget metadata = new MetadataBudget(term);
+    BlobAgePolicy ages = new BlobAgePolicy(term.getState(), metadata.getMaxBlobCount());
+    double blobsPerSecond = 0;
+    for (LogState log : term.getState().getLogs()) {
+      long blobBytes = Math.min(WRITER_MAX_BLOB_BYTES, getMaxBlobBytes(log, log.countWriters()));
+      blobsPerSecond +=
+          Math.max(
+              ages.estimateBlobsPerSecond(log),
+              blobBytes == 0 ? 0 : jobs.apply(log).getSavedBytesPerSecond() / blobBytes);
+    }
+    metadata.describeUsage(blobsPerSecond, status);
   }
 
   /** Adds a job's share and its effective cap to {@code status}, and says what lowers that cap. */

@@ -440,6 +440,7 @@ public final class Leader {
             .addAllNodes(nodeStatuses.describeNodes())
             .addAllEvents(term.getEvents());
     cluster.getBlobs().describeBlobs(status);
+    cluster.getBlobs().getDisks().describeMetadata(cluster::getJob, status);
     term.getState().getLogs().stream()
         .sorted(Comparator.comparing(log -> log.getSpec().getName()))
         .forEach(

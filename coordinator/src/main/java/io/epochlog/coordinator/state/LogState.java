@@ -106,6 +106,11 @@ public final class LogState {
     return writers;
   }
 
+  /** Returns the number of processes or attempts that write blobs of their own. */
+  public int countWriters() {
+    return writers.getPlan().getGroupsCount() + attempts.countOpenAttempts();
+  }
+
   public SplitTable getSplits() {
     return splits;
   }

@@ -71,7 +71,7 @@ final class SnapshotCodec {
       state.addLog(new LogState(readRecord(LogRecord.parser(), input)));
     }
     for (long i = 0; i < header.getBlobCount(); i++) {
-      state.getBlobs().putBlob(readRecord(BlobRecord.parser(), input));
+      state.getBlobs().addBlob(readRecord(BlobRecord.parser(), input));
     }
     return state;
   }

@@ -7,6 +7,7 @@ import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.MetadataSize;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.GetStatusResponse;
 import java.util.Optional;
 
 /**
@@ -38,6 +39,24 @@ public final class MetadataBudget {
     maxBlobCount =
         Math.max(limitBytes - jobBytes, limitBytes / LIMIT_PER_MIN_BLOB_BYTES)
             / MetadataSize.BYTES_PER_BLOB;
+  }
+
+  public long getMaxBlobCount() {
+    return maxBlobCount;
+  }
+
+  /**
+   * Adds the sizes to {@code status}, and the time until {@code blobsPerSecond} reach the limit.
+   */
+  public void describeUsage(double blobsPerSecond, GetStatusResponse.Builder status) {
+    long blobCount = state.getBlobs().getBlobCount();
+    status
+        .setMetadataLimitBytes(limitBytes)
+        .setMetadataUsedBytes(jobBytes + blobCount * MetadataSize.BYTES_PER_BLOB);
+    if (blobsPerSecond > 0) {
+      status.setSecondsToMetadataLimit(
+          Math.round(Math.max(0, maxBlobCount - blobCount) / blobsPerSecond));
+    }
   }
 
   /** Refuses a change that adds {@code addedBytes} beyond the limit. */

@@ -218,6 +218,7 @@ public final class WriterPolls {
             .setFeatureLevel(term.getState().getFeatureLevel().getNumber())
             .setCreditLimitBytes(Math.max(shareLimitBytes, driver.computeMinimumLimit(session)))
             .setMaxBlobBytes(disks.getMaxBlobBytes(log, creditHolders.size()))
+            .setMaxBlobAgeMs(disks.getMaxBlobAge(log).toMillis())
             .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds());
     driver.completeResponse(session, response);
     return response.build();

@@ -4,6 +4,9 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -23,6 +26,7 @@ import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.SegmentRun;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,6 +51,11 @@ public final class BlobTable {
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> openReplicaCounts = HashMultiset.create();
   private final RangeSet<Long> deletedIds = TreeRangeSet.create();
+
+  /** Copies of these values would take a third of each record. */
+  private final Interner<String> ids = Interners.newWeakInterner();
+
+  private final Interner<VnodeRangeMessage> vnodeRanges = Interners.newWeakInterner();
   private long nextBlobId;
   private String lossEvidence;
   private long historyId;
@@ -179,7 +188,7 @@ public final class BlobTable {
   @StateMachineOnly
   public long allocateBlob(AllocateBlobs command, ReplicaSet replicas) {
     long blobId = nextBlobId++;
-    putBlob(
+    addBlob(
         BlobRecord.newBuilder()
             .setBlobId(blobId)
             .setLogId(command.getLogId())
@@ -300,7 +309,17 @@ public final class BlobTable {
   }
 
   @StateMachineOnly
-  public void putBlob(BlobRecord blob) {
+  public void addBlob(BlobRecord blob) {
+    putBlob(
+        blob.toBuilder()
+            .setLogId(ids.intern(blob.getLogId()))
+            .setVnodes(vnodeRanges.intern(blob.getVnodes()))
+            .clearNodeIds()
+            .addAllNodeIds(Lists.transform(blob.getNodeIdsList(), ids::intern))
+            .build());
+  }
+
+  private void putBlob(BlobRecord blob) {
     removeBlob(blob.getBlobId());
     blobs.put(blob.getBlobId(), blob);
     blobsByLogId.computeIfAbsent(blob.getLogId(), _ -> new LogBlobs()).addBlob(blob);

@@ -39,6 +39,10 @@ public final class LogBlobs {
     return blobs.size();
   }
 
+  public int getClosedBlobCount() {
+    return blobs.size() - openBlobIds.size();
+  }
+
   /** Returns the sum of the blobs' committed lengths, which include staged cuts. */
   public long getStoredBytes() {
     return storedBytes;

@@ -48,6 +48,10 @@ public final class AttemptTable {
   }
 
   /** Returns the rows that are staged and not committed. */
+  public int countOpenAttempts() {
+    return (int) attempts.values().stream().filter(attempt -> !attempt.isClosed()).count();
+  }
+
   public long getStagedRows() {
     return attempts.values().stream().mapToLong(Attempt::getStagedRows).sum();
   }
