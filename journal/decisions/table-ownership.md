@@ -70,7 +70,7 @@ Progress of a cluster below level 0.4 does not name its table. A stop at any suc
 So a record stores each unrecorded sink's sequence sum from when the table was empty, checked or adopted, and a new sink stops only if a sum has changed.
 That also stops it if those commits went to another table of the schema, or if the table's only records are from upgraded sinks.
 
-Two cases stay open, each with an expected failure:
+Two cases stayed open until a [later change](../bugs/sql/writers-without-a-visible-record.md):
 
 - The sink below level 0.4 starts later. It may run release 0.3.0, which reads no record, and it has no progress row yet that could be fenced.
 - The other progress table is unreadable. A stop at every unreadable progress table in the schema was built. It stopped the replay, but it also stopped

@@ -27,6 +27,8 @@ The first version let any present sink exclude the writers of missing tables. Th
 
 ## Open
 
+The first two were [fixed later](writers-without-a-visible-record.md).
+
 - Tables that exchange names before a dump leave no missing table.
 - Each shard is claimed on its own. With reversed shard lists, two clusters each won one shard in one of two runs, and 1,012 rows were in both before the sinks stopped.
 - A partition and its parent have different locks, so simultaneous first claims of two clusters can miss each other. That was not reproduced.

@@ -12,6 +12,7 @@ import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,8 +21,8 @@ import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares a sink's input with that of the other writers of its table. It does nothing below
- * feature level 0.4, where a claim has no {@link OwnershipContext}. Not thread-safe.
+ * Compares a sink's input with that of the other writers of its table. Below feature level 0.4 it
+ * records nothing. Not thread-safe.
  *
  * <p>The {@link RecordedWriter} is stored with the first snapshot of that input. A REST catalog
  * compares only the head, so two commits of properties alone would not conflict.
@@ -34,6 +35,9 @@ final class WriterCheck {
 
   /** The value of the sink's property that is known to cover its input. */
   private @Nullable String verifiedProperty;
+
+  /** Below feature level 0.4, the property of each compared sink, which is empty if it has none. */
+  private final Map<String, String> comparedProperties = new HashMap<>();
 
   WriterCheck(IcebergOptions options, SinkClaim claim, PropertyKeys keys) {
     this.options = options;
@@ -56,9 +60,14 @@ final class WriterCheck {
    * @throws SinkException of kind {@code REJECTED} if the sink may not write the table
    */
   Map<String, String> checkCommit(TableMetadata base) throws SinkException {
+    if (!OwnershipChecks.isRecording(claim)) {
+      if (claim.ownershipContext().isPresent()) {
+        checkWithoutRecord(base);
+      }
+      return Map.of();
+    }
     String property = base.properties().get(RecordedWriter.KEY_PREFIX + progressId);
-    if (!OwnershipChecks.isRecording(claim)
-        || (property != null && property.equals(verifiedProperty))) {
+    if (property != null && property.equals(verifiedProperty)) {
       return Map.of();
     }
     OwnershipContext context = getContext();
@@ -74,6 +83,32 @@ final class WriterCheck {
     }
     verifiedProperty = property;
     return Map.of();
+  }
+
+  /**
+   * Compares only the sinks of other clusters, because this level stores no {@code --allow-replay}.
+   * A sink with progress stops only at input that is known to be equal.
+   */
+  private void checkWithoutRecord(TableMetadata base) throws SinkException {
+    boolean isNew = !base.properties().containsKey(keys.progress());
+    for (String otherId : listOtherProgressIds(base)) {
+      String property = base.properties().getOrDefault(RecordedWriter.KEY_PREFIX + otherId, "");
+      if (property.equals(comparedProperties.get(otherId))
+          || !(isNew || (!property.isEmpty() && getContext().job().hasSource()))) {
+        continue;
+      }
+      if (getContext().catalog().listJobs().stream()
+          .flatMap(job -> selectTargets(job, otherId))
+          .findAny()
+          .isEmpty()) {
+        Optional<String> conflict =
+            findReplay(base, otherId, OwnershipChecks.fetchJob(claim), Optional.empty());
+        if (conflict.isPresent()) {
+          throw OwnershipChecks.createStop(claim, conflict.get(), SharingRules.REPLAY_OPTION);
+        }
+      }
+      comparedProperties.put(otherId, property);
+    }
   }
 
   private boolean isCurrent(Optional<RecordedWriter> own, long inputDigest) {

@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import com.google.common.base.Strings;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.PublicCatalog;
 import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
@@ -86,11 +87,14 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
   @Override
   public List<String> listTableIds(Connection connection, TableName table) throws SQLException {
     String systemId = ServerIdentity.readIdentity(connection).systemId();
-    return Statements.queryRows(
-        connection,
-        "SELECT id::oid FROM to_regclass(?) id WHERE id IS NOT NULL",
-        row -> systemId + "/" + row.getString(1),
-        table.toString());
+    String tableId =
+        new TableComments(connection).queryValue("oid", qualifyName(connection, table));
+    return tableId.isEmpty() ? List.of() : List.of(systemId + "/" + tableId);
+  }
+
+  @Override
+  public PublicCatalog getPublicCatalog(Connection connection) {
+    return new TableComments(connection);
   }
 
   /** Reads {@code pg_inherits}, because {@code pg_partition_tree} locks every partition. */

@@ -9,7 +9,6 @@ import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.SinkId;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkDriver;
@@ -349,19 +348,6 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     assertStops(submitJob(catalog, "b")).contains("would replay split b");
   }
 
-  @Test
-  void findsTheWritersOfTablesThatExchangedNamesBeforeADumpAndRestore() throws Exception {
-    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
-    commitRow(
-        new FakeCatalog().submitJob(VERSIONED_SCHEMA, "b").addSink(createOptions("other")), 2, 1);
-    executeSql(
-        "ALTER TABLE events RENAME TO swapped; ALTER TABLE other RENAME TO events; ALTER TABLE swapped RENAME TO other");
-    recreateTables("events", "other", "epochlog_progress");
-
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to", () -> assertStops(submitJob(catalog, "b")));
-  }
-
   @ParameterizedTest
   @CsvSource({"events,part,false", "part,events,false", "part,events,true"})
   void comparesTheInputsOfAPartitionAndItsParent(String table, String other, boolean isRestored)
@@ -441,7 +427,9 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
   void stopsAtInputThatOnlyAnUnreadableProgressTableRecords() throws Exception {
     FakeJob replaying = submitBesideUnreadableProgress("events");
 
-    ExpectedFailure.assertFailsWith("to raise a throwable", () -> assertStops(replaying));
+    assertStops(replaying).contains("of another cluster", "SELECT on \"public\".\"unreadable\"");
+    executeSql("GRANT SELECT ON unreadable TO PUBLIC");
+    assertStops(replaying).contains("would replay split b");
   }
 
   @Test

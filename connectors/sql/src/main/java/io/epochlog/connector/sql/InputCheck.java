@@ -22,11 +22,18 @@ final class InputCheck {
   private final TargetLocation location;
   private final SinkClaim claim;
   private final OwnershipContext context;
+  private final int shardIndex;
   private final JobRecord job;
   private final boolean isTableEmpty;
 
   /** Creates the check for the detailed record {@code job} of the claim's job. */
-  InputCheck(TargetLocation location, SinkClaim claim, JobRecord job, boolean isTableEmpty) {
+  InputCheck(
+      TargetLocation location,
+      SinkClaim claim,
+      int shardIndex,
+      JobRecord job,
+      boolean isTableEmpty) {
+    this.shardIndex = shardIndex;
     this.location = location;
     this.claim = claim;
     this.context = claim.ownershipContext().orElseThrow();
@@ -70,12 +77,51 @@ final class InputCheck {
     return displaced;
   }
 
-  /** Is {@link #checkNewWriter} for the input that the job has gained since {@code accepted}. */
-  List<TableWriter> checkAddedInput(List<TableWriter> writers, JobRecord accepted)
+  static SinkException createUnrecordedRowsStop(SinkClaim claim, TableName table, String reason) {
+    return OwnershipChecks.createStop(
+        claim,
+        "table %s %s, so this sink might write its rows again. Choose another table, unless this one lacks the job's input or is to get it again"
+            .formatted(table, reason),
+        SharingRules.REPLAY_OPTION);
+  }
+
+  /** Stops if the table may have a writer whose input the role may not read. */
+  void requireReadableWriters(TableWriters writers, boolean isNewWriter)
       throws SQLException, SinkException {
+    Optional<String> reason =
+        writers.findUnreadableWriter(
+            isNewWriter && !writers.getWriters().isEmpty() && !isTableEmpty);
+    if (reason.isPresent()) {
+      throw OwnershipChecks.createStop(claim, reason.get(), SharingRules.REPLAY_OPTION);
+    }
+  }
+
+  /** Is {@link #checkNewWriter} for the input that the record of {@code continued} lacks. */
+  List<TableWriter> checkAddedInput(
+      TableWriters writers, List<TableWriter> others, TableWriter continued)
+      throws SQLException, SinkException {
+    JobRecord accepted = readRecordedJob(location.connection(), continued).orElse(job);
+    if (OwnershipChecks.computeDigest(accepted) == OwnershipChecks.computeDigest(job)) {
+      return List.of();
+    }
+    requireReadableWriters(writers, /* isNewWriter= */ false);
+    List<TableWriter> compared = new ArrayList<>(others);
+    for (TableWriter possible : writers.listPossibleWriters()) {
+      // A sink that shares the accepted input writes another table, or the operator has allowed it.
+      if (findOtherWriter(possible)
+          .flatMap(
+              other ->
+                  context
+                      .rules()
+                      .findReplayedInput(
+                          other, accepted.getSpec(), SharingRules.listSplitIds(accepted)))
+          .isEmpty()) {
+        compared.add(possible);
+      }
+    }
     List<String> addedIds = OwnershipChecks.listAddedSplitIds(accepted, job);
     List<TableWriter> displaced = new ArrayList<>();
-    for (TableWriter writer : writers) {
+    for (TableWriter writer : compared) {
       if (writer.belongsTo(claim.logId()) || (writer.hasEnded() && !mayHaveRows(writer))) {
         continue;
       }
@@ -125,7 +171,7 @@ final class InputCheck {
     }
     if (writer.isRecorded()
         && other.shardCount() == context.sink().getShardCount()
-        && writer.record().getShardIndex() != claim.shardIndex()) {
+        && writer.record().getShardIndex() != shardIndex) {
       return Optional.of(SharingRules.describeShardOrderConflict(other, job.getSpec()));
     }
     return context
@@ -192,6 +238,11 @@ final class InputCheck {
 
   private String describeReplay(TableWriter writer, String input) {
     return OwnershipChecks.describeReplay(
-        job, input, location.table().toString(), writer.describeSink());
+        job,
+        input,
+        location.table().toString(),
+        writer.getTable().mayEqual(location.table())
+            ? writer.describeSink()
+            : "%s, recorded for table %s,".formatted(writer.describeSink(), writer.getTable()));
   }
 }

@@ -295,7 +295,7 @@ final class KeyTableTakeover {
           "the table may be a copy of %s, which %s has written, or may have replaced it"
               .formatted(last.getTable(), sink));
     }
-    if (!writers.hasTableId(last)) {
+    if (last.record().getTableIdsCount() == 0 || writers.isAmbiguous(last)) {
       for (TableWriter possible : writers.listPossibleWriters()) {
         Optional<TableName> other = findKeyTable(possible);
         if (possible.hasVersions() && other.isPresent() && !other.equals(findKeyTable(last))) {

@@ -24,10 +24,16 @@ record ProgressFence(SqlSession session, Connection connection) {
       requireNoSession(sinkId, progressTable.name());
       return;
     }
+    fenceRows(connection, sinkId, progressTable.name());
+  }
+
+  /** Is {@link #fenceSink} for a writable progress table, and ends no session. */
+  static void fenceRows(Connection connection, SinkId sinkId, TableName progressTable)
+      throws SQLException {
     Statements.executeUpdate(
         connection,
         "UPDATE %s SET generation = ? WHERE sink_id IN (?, ?) AND generation < ?"
-            .formatted(progressTable.name()),
+            .formatted(progressTable),
         FENCED_GENERATION,
         sinkId.toString(),
         WriterRows.PREFIX + sinkId,

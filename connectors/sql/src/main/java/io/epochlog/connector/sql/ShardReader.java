@@ -38,6 +38,11 @@ public interface ShardReader {
     return Map.of();
   }
 
+  /** Returns the catalog of the shard of {@code connection}. */
+  default PublicCatalog getPublicCatalog(Connection connection) {
+    return new PublicCatalog() {};
+  }
+
   /** Excludes other changes of the records of {@code table} until the open transaction ends. */
   default void lockWriterRecords(Connection connection, TableName table) throws SQLException {}
 

@@ -385,7 +385,8 @@ public final class SqlSinkConnection implements SinkConnection {
     buffer.clear(maxBufferHeapBytes);
   }
 
-  private void commitTransaction() throws SQLException {
+  private void commitTransaction() throws SQLException, SinkException {
+    requireNonNull(ownership).checkCommit();
     session.prepareCommit();
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     requireNonNull(connection).setAutoCommit(true);

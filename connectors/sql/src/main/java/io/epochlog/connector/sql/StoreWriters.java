@@ -26,7 +26,8 @@ final class StoreWriters {
   private final List<TableWriter> writers = new ArrayList<>();
   private final List<String> tableIds;
   private final Map<String, Long> unknownSequenceSums = new TreeMap<>();
-  private Optional<TableName> unreadableTable = Optional.empty();
+  private final List<TableName> unreadableTables = new ArrayList<>();
+  private final List<TableWriter> hiddenWriters = new ArrayList<>();
 
   StoreWriters(TargetLocation location, KnownSinks knownSinks) throws SQLException {
     this.location = location;
@@ -54,14 +55,23 @@ final class StoreWriters {
     return !Collections.disjoint(record.getTableIdsList(), tableIds);
   }
 
-  /** Returns the sequence sum of each sink beside the table that no record or catalog knows. */
+  /** Returns the sequence sum of each sink in the store that no record or catalog knows. */
   Map<String, Long> getUnknownSequenceSums() {
     return unknownSequenceSums;
   }
 
   /** Returns a progress table beside the table that the role may not read. */
   Optional<TableName> findUnreadableTable() {
-    return unreadableTable;
+    return unreadableTables.stream().filter(location::isAdjacent).findFirst();
+  }
+
+  List<TableName> getUnreadableTables() {
+    return unreadableTables;
+  }
+
+  /** Returns the sinks of other clusters of which the role may read only the published record. */
+  List<TableWriter> getHiddenWriters() {
+    return hiddenWriters;
   }
 
   private void addReadableWriters(ShardReader.FoundTable table) throws SQLException {
@@ -91,17 +101,26 @@ final class StoreWriters {
       }
     }
     for (Progress progress : progressById.values()) {
-      if (progress.hasCommitted()
-          && location.isAdjacent(table.name())
-          && !knownSinks.containsSink(progress.sinkId())) {
+      if (progress.hasCommitted() && !knownSinks.containsSink(progress.sinkId())) {
         unknownSequenceSums.merge(progress.sinkId(), progress.sequenceSum(), Long::sum);
       }
     }
   }
 
-  private void addUnreadableWriters(ShardReader.FoundTable table) {
-    if (location.isAdjacent(table.name())) {
-      unreadableTable = Optional.of(table.name());
+  private void addUnreadableWriters(ShardReader.FoundTable table) throws SQLException {
+    unreadableTables.add(table.name());
+    for (WriterRecord record : location.getPublicCatalog().readPublishedRecords(table.name())) {
+      if (isProgressTable(record, table)
+          && knownSinks.getState(record) == TableWriter.State.UNKNOWN) {
+        hiddenWriters.add(
+            new TableWriter(
+                record,
+                /* isRecorded= */ true,
+                table,
+                /* mayHaveCommitted= */ true,
+                TableWriter.State.UNKNOWN,
+                /* hasMoved= */ false));
+      }
     }
     for (KnownSinks.Target target : knownSinks.getTargets()) {
       WriterRecord record = target.record();

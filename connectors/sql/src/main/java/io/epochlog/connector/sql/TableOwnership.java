@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql;
 
 import com.google.common.base.Strings;
+import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
@@ -8,8 +9,10 @@ import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.id.LogId;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.ShardCheck;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.sql.Connection;
@@ -31,9 +34,9 @@ import java.util.stream.Collectors;
  *
  * <p>The checks read files and call the coordinator, so they run without a lock. One transaction
  * then locks the table's records, fences the ended writers, verifies that the checked facts still
- * hold, takes over the key table and stores the record. Below feature level 0.4 the claim has no
- * {@link OwnershipContext}: it fences and takes over in the same way, but records and compares
- * nothing.
+ * hold, takes over the key table and stores the record. A {@link ForeignWriterCheck} of the other
+ * shards follows. Below feature level 0.4 the claim fences and takes over in the same way, but
+ * records nothing: see {@link UnrecordedSinkCheck}.
  */
 final class TableOwnership {
   private static final int MAX_ATTEMPT_COUNT = 5;
@@ -46,7 +49,11 @@ final class TableOwnership {
 
   /** What a decision depends on, and another sink can change. */
   private record Facts(
-      boolean isTableEmpty, boolean hasOwnProgress, Map<WriterRecord, Boolean> commitsByRecord) {}
+      boolean isTableEmpty,
+      boolean hasOwnProgress,
+      Map<WriterRecord, Boolean> commitsByRecord,
+      Set<SinkId> recordedIds,
+      Set<String> unrecordedIds) {}
 
   private final SqlSession session;
   private final TargetLocation location;
@@ -55,6 +62,7 @@ final class TableOwnership {
   private final SinkClaim claim;
   private final WriterRows rows;
   private final TableAdoption adoption;
+  private final UnrecordedSinkCheck unrecordedCheck;
 
   TableOwnership(
       SqlSession session, TargetLocation location, SqlSinkOptions options, SinkClaim claim) {
@@ -64,6 +72,7 @@ final class TableOwnership {
     this.options = options;
     this.claim = claim;
     rows = new WriterRows(connection, location.progressTable());
+    unrecordedCheck = new UnrecordedSinkCheck(location, options, claim);
     adoption =
         claim
             .ownershipContext()
@@ -82,8 +91,10 @@ final class TableOwnership {
       throws SQLException, SinkException {
     for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
       try {
+        unrecordedCheck.checkClaim(wasAccepted);
         List<WriterRows.Row> ownRows = readOwnRows();
-        if (isCurrent(ownRows) || tryAcquireTable(ownRows, start, wasAccepted)) {
+        if ((isCurrent(ownRows) || tryAcquireTable(ownRows, start, wasAccepted))
+            && tryCheckOtherShards()) {
           return;
         }
       } catch (SQLException e) {
@@ -97,10 +108,59 @@ final class TableOwnership {
         connection.setAutoCommit(true);
       }
     }
-    throw new SinkException(
-        SinkException.Kind.RETRYABLE,
-        "the writers of table %s changed during the claim".formatted(location.table()),
-        null);
+    throw location.createChangedWritersError();
+  }
+
+  /** Runs last in each transaction with rows. */
+  void checkCommit() throws SQLException, SinkException {
+    unrecordedCheck.checkCommit();
+  }
+
+  /** Returns false if another reader has recorded other input in the meantime. */
+  private boolean tryCheckOtherShards() throws SQLException, SinkException {
+    List<WriterRows.Row> checkedRows = options.shardCount() == 1 ? List.of() : readOwnRows();
+    ShardCheck scope = getPendingShardCheck(checkedRows);
+    if (scope == ShardCheck.SHARD_CHECK_NONE) {
+      return true;
+    }
+    new ForeignWriterCheck(options, claim, fetchKnownSinks())
+        .checkOtherShards(location.reader(), scope);
+    location.beginRecordTransaction();
+    WriterRows.Row own = Iterables.getFirst(readOwnRows(), null);
+    if (own == null
+        || own.record().getInputDigest() != checkedRows.getFirst().record().getInputDigest()) {
+      return false;
+    }
+    rows.writeRecord(own.index(), own.record().toBuilder().clearPendingShardCheck().build());
+    connection.setAutoCommit(true);
+    return true;
+  }
+
+  /** A shard that is down delays added input only if another cluster writes this shard too. */
+  private ShardCheck selectShardCheck(TableWriters writers, JobRecord job, boolean isNewSink) {
+    List<TableWriter> continued =
+        writers.getWriters().stream()
+            .filter(writer -> writer.isContinuedBy(claim) && !writer.hasMoved())
+            .toList();
+    if (!continued.isEmpty()) {
+      WriterRecord record = continued.getFirst().record();
+      if (!continued.getFirst().isRecorded()
+          || record.getInputDigest() == OwnershipChecks.computeDigest(job)
+          || record.getPendingShardCheck() == ShardCheck.SHARD_CHECK_ALL) {
+        return record.getPendingShardCheck();
+      }
+    }
+    return isNewSink
+            || writers.getWriters().stream()
+                .anyMatch(writer -> writer.state() == TableWriter.State.UNKNOWN)
+        ? ShardCheck.SHARD_CHECK_ALL
+        : ShardCheck.SHARD_CHECK_REACHABLE;
+  }
+
+  private static ShardCheck getPendingShardCheck(List<WriterRows.Row> ownRows) {
+    return ownRows.isEmpty()
+        ? ShardCheck.SHARD_CHECK_NONE
+        : ownRows.getFirst().record().getPendingShardCheck();
   }
 
   /**
@@ -122,7 +182,7 @@ final class TableOwnership {
         claim.vnodes().start() == firstVnode
             ? Optional.of(OwnershipChecks.fetchJob(claim))
             : Optional.empty();
-    beginTransaction();
+    location.beginRecordTransaction();
     List<WriterRows.Row> ownRows = readOwnRows();
     if (ownRows.isEmpty() || ownRows.getFirst().isFenced()) {
       throw new SinkException(
@@ -218,18 +278,24 @@ final class TableOwnership {
         new KeyTableTakeover(location, options, claim, writers, findKeyTableChoice(ownRows));
     Set<TableWriter> fenced = new LinkedHashSet<>();
     KeyTableTakeover.Decision decision;
+    // A sink with progress and no record is that of an earlier release, whose checks it has passed.
+    boolean comparesInput =
+        job.isPresent() && !allowsReplay(ownRows) && !(ownRows.isEmpty() && facts.hasOwnProgress());
     try {
-      // A sink with progress and no record is that of an earlier release, whose checks it has
-      // passed.
-      if (job.isPresent()
-          && !allowsReplay(ownRows)
-          && !(ownRows.isEmpty() && facts.hasOwnProgress())) {
+      if (comparesInput) {
         fenced.addAll(
             checkWriters(
                 writers,
-                new InputCheck(location, claim, job.get(), facts.isTableEmpty()),
+                new InputCheck(
+                    location, claim, claim.shardIndex(), job.get(), facts.isTableEmpty()),
                 start,
                 wasAccepted || !ownRows.isEmpty()));
+      }
+      if (job.isPresent()
+          && !comparesInput
+          && !allowsReplay(ownRows)
+          && !location.hasCommittedRows(claim)) {
+        new ForeignWriterCheck(options, claim, knownSinks).checkShard(location, claim.shardIndex());
       }
       decision = decideKeyTable(takeover, ownRows, facts);
       if (job.isPresent()) {
@@ -247,7 +313,7 @@ final class TableOwnership {
     }
     fenced.removeIf(writer -> writer.getSinkId().equals(claim.sinkId()));
 
-    beginTransaction();
+    location.beginRecordTransaction();
     ProgressFence fence = new ProgressFence(session, connection);
     for (TableWriter writer : fenced) {
       if (writer.state() != TableWriter.State.FENCED) {
@@ -268,46 +334,53 @@ final class TableOwnership {
       WriterRecord.Builder record = createRecord(job.get(), ownRows, decision);
       record.setStartedEmpty(
           facts.isTableEmpty() || (hasStartedEmpty() && isSameTable(ownRows.getFirst().record())));
-      boolean hasPassedRowCheck =
-          ownRows.isEmpty()
-              && !facts.hasOwnProgress()
-              && !wasAccepted
-              && claim.predecessors().stream().noneMatch(former -> former.kind().isReplaced())
-              && writers.getWriters().isEmpty();
-      if (facts.isTableEmpty() || allowsReplay(ownRows) || hasPassedRowCheck) {
-        record.putAllUnrecordedSequenceSums(writers.getUnknownSequenceSums());
-      } else if (!ownRows.isEmpty()) {
-        record.putAllUnrecordedSequenceSums(
-            ownRows.getFirst().record().getUnrecordedSequenceSumsMap());
+      boolean isNewSink =
+          ownRows.isEmpty() && !facts.hasOwnProgress() && !wasAccepted && !isReplacement();
+      if (comparesInput && options.shardCount() > 1) {
+        record.setPendingShardCheck(selectShardCheck(writers, job.get(), isNewSink));
       }
+      record.putAllUnrecordedSequenceSums(
+          selectAcceptedSequenceSums(writers, ownRows, facts, isNewSink));
       addLineage(record, writers, facts.isTableEmpty() ? fenced : Set.of());
       rows.writeInput(claim.sinkId(), job.get());
-      rows.writeRecord(selectIndex(ownRows), record.build());
+      storeRecord(record, ownRows, writers);
     }
     connection.setAutoCommit(true);
     return true;
+  }
+
+  private Map<String, Long> selectAcceptedSequenceSums(
+      TableWriters writers, List<WriterRows.Row> ownRows, Facts facts, boolean isNewSink) {
+    boolean hasPassedRowCheck = isNewSink && writers.getWriters().isEmpty();
+    if (facts.isTableEmpty() || allowsReplay(ownRows) || hasPassedRowCheck) {
+      return writers.getUnknownSequenceSums();
+    }
+    return ownRows.isEmpty()
+        ? Map.of()
+        : ownRows.getFirst().record().getUnrecordedSequenceSumsMap();
+  }
+
+  private boolean isReplacement() {
+    return claim.predecessors().stream().anyMatch(former -> former.kind().isReplaced());
   }
 
   /** Returns the writers that must be fenced. */
   private List<TableWriter> checkWriters(
       TableWriters writers, InputCheck check, List<VnodeProgress> start, boolean wasAccepted)
       throws SQLException, SinkException {
-    List<TableWriter> others = new ArrayList<>(writers.getWriters());
-    others.addAll(writers.listPartitionWriters());
-    others.removeIf(this::isContinued);
+    List<TableWriter> others = new ArrayList<>(writers.listOverlappingWriters());
+    others.removeIf(writer -> writer.isContinuedBy(claim));
     Optional<TableWriter> continued =
         writers.getWriters().stream()
-            .filter(writer -> isContinued(writer) && !writer.hasMoved())
+            .filter(writer -> writer.isContinuedBy(claim) && !writer.hasMoved())
             .findFirst();
     if (continued.isPresent()) {
-      Optional<JobRecord> accepted = InputCheck.readRecordedJob(connection, continued.get());
-      return accepted.isPresent() ? check.checkAddedInput(others, accepted.get()) : List.of();
+      return check.checkAddedInput(writers, others, continued.get());
     }
     // A sink that continues in a copy of its table finds its own rows there.
     boolean mayFindOwnRows =
         wasAccepted
-            || claim.predecessors().stream()
-                .anyMatch(predecessor -> predecessor.kind().isReplaced())
+            || isReplacement()
             || others.stream().anyMatch(writer -> writer.belongsTo(claim.logId()));
     if (!mayFindOwnRows) {
       others.addAll(writers.listPossibleWriters());
@@ -316,12 +389,9 @@ final class TableOwnership {
     Optional<String> unrecorded =
         mayFindOwnRows ? Optional.empty() : writers.findUnrecordedRows(options);
     if (unrecorded.isPresent()) {
-      throw OwnershipChecks.createStop(
-          claim,
-          "table %s %s, so this sink might write its rows again. Choose another table, unless this one lacks the job's input or is to get it again"
-              .formatted(location.table(), unrecorded.get()),
-          SharingRules.REPLAY_OPTION);
+      throw InputCheck.createUnrecordedRowsStop(claim, location.table(), unrecorded.get());
     }
+    check.requireReadableWriters(writers, !mayFindOwnRows);
     return displaced;
   }
 
@@ -398,7 +468,7 @@ final class TableOwnership {
     boolean mayBeCopy = writers.getWriters().isEmpty() && location.hasRows();
     for (TableWriter writer : writers.listOtherWriters()) {
       maxOrdinal = Math.max(maxOrdinal, writer.record().getOrdinal());
-      if (mayBeCopy && isContinued(writer)) {
+      if (mayBeCopy && writer.isContinuedBy(claim)) {
         earlierIds.addAll(writer.record().getEarlierSinkIdsList());
       }
     }
@@ -411,22 +481,33 @@ final class TableOwnership {
         .addAllObsoleteSinkIds(obsoleteIds);
   }
 
-  /** Returns the index of the sink's record of this table, or an unused one. */
-  private int selectIndex(List<WriterRows.Row> ownRows) throws SQLException {
-    int minIndex = WriterRows.INPUT_INDEX;
+  /** Replaces the sink's record of this table, or adds one. */
+  private void storeRecord(
+      WriterRecord.Builder record, List<WriterRows.Row> ownRows, TableWriters writers)
+      throws SQLException {
+    int index =
+        ownRows.stream().mapToInt(WriterRows.Row::index).min().orElse(WriterRows.INPUT_INDEX) - 1;
     for (WriterRows.Row row : ownRows) {
       if (isSameTable(row.record())) {
-        return row.index();
+        index = row.index();
+        record.setMatchedByName(
+            new TableIdentities(location).isAmbiguous(row.record(), location.progressTable()));
+        break;
       }
-      minIndex = Math.min(minIndex, row.index());
     }
-    return minIndex - 1;
+    // A new marker would separate the table from the records that have its lost one.
+    if (!writers.hasAmbiguousMatch()) {
+      location.getPublicCatalog().markTable(location.table());
+    }
+    record.setTableMarker(new TableIdentities(location).readMarker(location.table()));
+    rows.writeRecord(index, record.build());
+    location.getPublicCatalog().publishRecords(location.progressTable(), rows::readPublicRecords);
   }
 
   private boolean isSameTable(WriterRecord record) throws SQLException {
     return hasSameId(record)
-        || (hasSameName(record)
-            && TableWriters.isIdOutdated(record, location.listTableIds(location.progressTable())));
+        || new TableIdentities(location)
+            .matchesWithoutId(record, location.progressTable(), location.table());
   }
 
   private boolean hasSameId(WriterRecord record) throws SQLException {
@@ -435,11 +516,6 @@ final class TableOwnership {
 
   private boolean hasSameName(WriterRecord record) {
     return WriterRows.getTable(record, location.progressTable()).equals(location.table());
-  }
-
-  /** Returns whether {@code writer} is this sink, or one after whose last row it has started. */
-  private boolean isContinued(TableWriter writer) {
-    return writer.getSinkId().equals(claim.sinkId()) || claim.hasReplaced(writer.getSinkId());
   }
 
   /** Each statement of the operator applies once in each shard. */
@@ -466,12 +542,9 @@ final class TableOwnership {
         writers.getWriters().stream()
             .collect(
                 Collectors.toMap(
-                    TableWriter::record, TableWriter::mayHaveCommitted, Boolean::logicalOr)));
-  }
-
-  private void beginTransaction() throws SQLException {
-    connection.setAutoCommit(false);
-    location.reader().lockWriterRecords(connection, location.table());
+                    TableWriter::record, TableWriter::mayHaveCommitted, Boolean::logicalOr)),
+        writers.listRecordedSinkIds(),
+        writers.getUnknownSequenceSums().keySet());
   }
 
   private KnownSinks fetchKnownSinks() throws SinkException {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.WriterRecord;
@@ -46,6 +47,11 @@ record TableWriter(
 
   boolean belongsTo(LogId logId) {
     return record.getLogId().equals(logId.toString());
+  }
+
+  /** Returns whether this is the sink of {@code claim}, or one after whose last row that starts. */
+  boolean isContinuedBy(SinkClaim claim) {
+    return getSinkId().equals(claim.sinkId()) || claim.hasReplaced(getSinkId());
   }
 
   TableName getTable() {

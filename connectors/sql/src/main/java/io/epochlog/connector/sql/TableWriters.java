@@ -1,11 +1,10 @@
 package io.epochlog.connector.sql;
 
 import com.google.common.base.Strings;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -14,28 +13,31 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The sinks whose rows one table may have.
  *
- * <p>A record belongs to the table if it has the table's id, or its name and the progress table has
- * got another id too, as in a restore of both. If no record does, the table has replaced the
- * recorded one of its name, and may be a copy of it.
+ * <p>A record belongs to the table if it has the table's id, or {@link TableIdentities} leads to
+ * the table. If no record does, the table has replaced the recorded one of its name, and may be a
+ * copy of it.
  */
 final class TableWriters {
   private final TargetLocation location;
   private final StoreWriters store;
   private final List<TableWriter> matches = new ArrayList<>();
-  private final Map<TableName, List<String>> idsByProgressTable = new HashMap<>();
+  private final TableIdentities identities;
   private final List<TableWriter> writers;
   private final boolean isReplaced;
 
   TableWriters(TargetLocation location, KnownSinks knownSinks) throws SQLException {
     this.location = location;
     store = new StoreWriters(location, knownSinks);
+    identities = new TableIdentities(location);
     List<TableWriter> sameName = new ArrayList<>();
     for (TableWriter writer : store.getWriters()) {
-      if (store.hasTableId(writer.record()) || (hasSameName(writer) && isIdOutdated(writer))) {
+      if (isMatch(writer)) {
         matches.add(writer);
       } else if (hasSameName(writer)) {
         sameName.add(writer);
@@ -97,35 +99,100 @@ final class TableWriters {
             || location.isAdjacent(writer.progressTable().name()));
   }
 
-  /** Returns the writers of the table's partitions, and of the tables of which it is one. */
-  List<TableWriter> listPartitionWriters() throws SQLException {
-    Map<String, TableName> tablesById =
-        location.reader().findOverlappingTables(location.connection(), location.table());
-    List<TableWriter> found = new ArrayList<>();
-    for (TableWriter writer : listOtherWriters()) {
-      if (writer.record().getTableIdsList().stream().anyMatch(tablesById::containsKey)
-          || (tablesById.containsValue(writer.getTable()) && isIdOutdated(writer))) {
+  /**
+   * Adds the writers of the table's partitions, and of the tables of which it is one, to its own.
+   */
+  List<TableWriter> listOverlappingWriters() throws SQLException {
+    List<TableWriter> found = new ArrayList<>(writers);
+    found.addAll(selectPartitionWriters(listOtherWriters()));
+    return found;
+  }
+
+  /** Returns the overlapping writers that have a record, even an unreadable one. */
+  Set<SinkId> listRecordedSinkIds() throws SQLException {
+    return Stream.concat(listOverlappingWriters().stream(), listHiddenWriters().stream())
+        .filter(TableWriter::isRecorded)
+        .map(TableWriter::getSinkId)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Says why a progress table that the role may not read may record a writer of the table.
+   *
+   * @param includesSuperusers whether to count a role that may write every table
+   */
+  Optional<String> findUnreadableWriter(boolean includesSuperusers) throws SQLException {
+    List<TableWriter> hiddenWriters = listHiddenWriters();
+    for (TableName progressTable : store.getUnreadableTables()) {
+      Optional<String> reason =
+          hiddenWriters.stream()
+              .filter(writer -> writer.progressTable().name().equals(progressTable))
+              .findFirst()
+              .map(writer -> writer.describeSink() + " of another cluster");
+      // A sink of this cluster explains the privileges on its own progress table.
+      if (reason.isEmpty()
+          && writers.stream()
+              .noneMatch(known -> known.progressTable().name().equals(progressTable))) {
+        reason =
+            location
+                .getPublicCatalog()
+                .findUnpublishedRole(progressTable, location.table(), includesSuperusers)
+                .map(role -> "a sink of role " + role);
+      }
+      if (reason.isPresent()) {
+        return Optional.of(
+            "%s may write table %s, and its input is unknown. Grant this user SELECT on %s and USAGE on that schema, which ends this stop if the inputs are disjoint"
+                .formatted(reason.get(), location.table(), progressTable));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private List<TableWriter> listHiddenWriters() throws SQLException {
+    List<TableWriter> found = selectPartitionWriters(store.getHiddenWriters());
+    for (TableWriter writer : store.getHiddenWriters()) {
+      if (isMatch(writer)
+          || (isAmbiguous(writer)
+              && location.isAdjacent(writer.getTable())
+              && mayHaveEarlierRows())) {
         found.add(writer);
       }
     }
     return found;
   }
 
+  private List<TableWriter> selectPartitionWriters(List<TableWriter> candidates)
+      throws SQLException {
+    List<TableWriter> found = new ArrayList<>();
+    if (candidates.isEmpty()) {
+      return found;
+    }
+    Map<String, TableName> tablesById =
+        location.reader().findOverlappingTables(location.connection(), location.table());
+    for (TableWriter writer : candidates) {
+      for (Map.Entry<String, TableName> table : tablesById.entrySet()) {
+        if (writer.record().getTableIdsList().contains(table.getKey())
+            || matchesWithoutId(writer, table.getValue())) {
+          found.add(writer);
+          break;
+        }
+      }
+    }
+    return found;
+  }
+
   /**
-   * Returns the recorded sinks whose table is gone, and may be this table after a rename and a
-   * restore. Writers that match only by name do not exclude that, because the rename may have
-   * replaced their table.
+   * Returns the recorded sinks of other tables that may be this one after a rename and a restore:
+   * those whose table is gone, or cannot be identified.
    */
   List<TableWriter> listPossibleWriters() throws SQLException {
-    if (matches.stream().anyMatch(this::excludesRenamedTable) || !location.hasRows()) {
+    if (!mayHaveEarlierRows()) {
       return List.of();
     }
     List<TableWriter> possible = new ArrayList<>();
     for (TableWriter writer : listOtherWriters()) {
       if (writer.isRecorded()
-          && location.isAdjacent(writer.progressTable().name())
-          && (writers.isEmpty() || isIdOutdated(writer))
-          && isTableGone(writer)) {
+          && ((isAmbiguous(writer) && writer.mayHaveCommitted()) || mayHaveLostItsTable(writer))) {
         possible.add(writer);
       }
     }
@@ -137,15 +204,49 @@ final class TableWriters {
     return possible;
   }
 
-  /** An empty table had no earlier rows, and a present sink moves to its own restored table. */
-  private boolean excludesRenamedTable(TableWriter match) {
-    return hasTableId(match)
-        ? match.record().getStartedEmpty()
-        : match.state() == TableWriter.State.PRESENT && !match.hasMoved();
+  /** Returns whether a present sink has yet to claim its restored table. */
+  boolean awaitsPresentSink() {
+    return matches.stream()
+        .anyMatch(
+            match ->
+                !store.hasTableId(match.record())
+                    && match.state() == TableWriter.State.PRESENT
+                    && !match.hasMoved());
   }
 
-  boolean hasTableId(TableWriter writer) {
-    return store.hasTableId(writer.record());
+  /** Returns whether a record belongs to the table only because of its name. */
+  boolean hasAmbiguousMatch() throws SQLException {
+    for (TableWriter match : matches) {
+      if (isAmbiguous(match) && !isReplaced) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** See {@link TableIdentities#isAmbiguous}. */
+  boolean isAmbiguous(TableWriter writer) throws SQLException {
+    return identities.isAmbiguous(writer.record(), writer.progressTable().name());
+  }
+
+  /** Returns whether the table may have rows from before its records. */
+  private boolean mayHaveEarlierRows() throws SQLException {
+    for (TableWriter match : matches) {
+      if (!isReplaced
+          && match.record().getStartedEmpty()
+          && match.record().getTableIdsCount() > 0
+          && !isAmbiguous(match)) {
+        return false;
+      }
+    }
+    return location.hasRows();
+  }
+
+  private boolean mayHaveLostItsTable(TableWriter writer) throws SQLException {
+    return location.isAdjacent(writer.progressTable().name())
+        && (writers.isEmpty() || writer.record().getTableIdsCount() == 0 || isAmbiguous(writer))
+        && !awaitsPresentSink()
+        && isTableGone(writer);
   }
 
   boolean isTableGone(TableWriter writer) throws SQLException {
@@ -194,7 +295,7 @@ final class TableWriters {
     return sequenceSums.isEmpty()
         ? Optional.empty()
         : Optional.of(
-            "may have rows of the unrecorded sinks %s, whose progress beside it is from a cluster below feature level 0.4"
+            "may have rows of the unrecorded sinks %s, whose progress in its database is from a cluster below feature level 0.4"
                 .formatted(sequenceSums.keySet()));
   }
 
@@ -211,7 +312,7 @@ final class TableWriters {
     }
     if (!store.getUnknownSequenceSums().isEmpty()) {
       return Optional.of(
-          "has rows, and the progress beside it shows commits of the unrecorded sinks "
+          "has rows, and the progress in its database shows commits of the unrecorded sinks "
               + store.getUnknownSequenceSums().keySet());
     }
     return location.hasVnodeColumn() && !privilegeNote.isEmpty()
@@ -231,20 +332,13 @@ final class TableWriters {
             .formatted(location.table(), TargetLocation.VNODE_COLUMN_NAME));
   }
 
-  private boolean isIdOutdated(TableWriter writer) throws SQLException {
-    TableName progressTable = writer.progressTable().name();
-    List<String> progressTableIds = idsByProgressTable.get(progressTable);
-    if (progressTableIds == null) {
-      progressTableIds = location.listTableIds(progressTable);
-      idsByProgressTable.put(progressTable, progressTableIds);
-    }
-    return isIdOutdated(writer.record(), progressTableIds);
+  private boolean isMatch(TableWriter writer) throws SQLException {
+    return writer.record().getTableIdsCount() == 0
+        ? hasSameName(writer)
+        : store.hasTableId(writer.record()) || matchesWithoutId(writer, location.table());
   }
 
-  /** Returns whether only its name identifies the table of {@code record}. */
-  static boolean isIdOutdated(WriterRecord record, List<String> progressTableIds) {
-    return record.getTableIdsCount() == 0
-        || (record.getProgressTableIdsCount() > 0
-            && Collections.disjoint(record.getProgressTableIdsList(), progressTableIds));
+  private boolean matchesWithoutId(TableWriter writer, TableName table) throws SQLException {
+    return identities.matchesWithoutId(writer.record(), writer.progressTable().name(), table);
   }
 }

@@ -42,11 +42,14 @@ record TargetInspector(SqlSinkOptions options, ShardReader reader) {
           TableWriters writers = new TableWriters(location, knownSinks);
           writers.listOtherWriters().forEach(writer -> otherSinkIds.add(writer.getSinkId()));
           boolean isEmpty = location.isEmpty();
-          for (TableWriter writer :
-              Iterables.concat(
-                  writers.getWriters(),
-                  writers.listPartitionWriters(),
-                  writers.listPossibleWriters())) {
+          // The guard must let `sink update` move a sink to its own restored table.
+          List<TableWriter> possible =
+              writers.awaitsPresentSink() ? List.of() : writers.listPossibleWriters();
+          for (TableWriter writer : Iterables.concat(writers.listOverlappingWriters(), possible)) {
+            // The claim decides about the writers of a table that still exists.
+            if (possible.contains(writer) && !writers.isTableGone(writer)) {
+              continue;
+            }
             sinkIds.add(writer.getSinkId());
             if (!isEmpty
                 && writer.mayHaveCommitted()

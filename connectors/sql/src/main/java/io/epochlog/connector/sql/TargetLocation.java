@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql;
 
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -39,6 +40,23 @@ record TargetLocation(
 
   List<String> listTableIds(TableName name) throws SQLException {
     return reader.listTableIds(connection, name);
+  }
+
+  PublicCatalog getPublicCatalog() {
+    return reader.getPublicCatalog(connection);
+  }
+
+  /** Opens a transaction that excludes other changes of the table's records. */
+  void beginRecordTransaction() throws SQLException {
+    connection.setAutoCommit(false);
+    reader.lockWriterRecords(connection, table);
+  }
+
+  SinkException createChangedWritersError() {
+    return new SinkException(
+        SinkException.Kind.RETRYABLE,
+        "the writers of table %s changed during the claim".formatted(table),
+        null);
   }
 
   boolean hasProgress(SinkClaim claim) throws SQLException {

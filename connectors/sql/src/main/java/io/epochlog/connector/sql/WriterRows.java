@@ -38,6 +38,26 @@ record WriterRows(Connection connection, TableName table) {
     return readRows("sink_id LIKE ?", PREFIX + "%");
   }
 
+  /** Returns the ids and the table of each record, without anything about its job. */
+  List<WriterRecord> readPublicRecords() throws SQLException {
+    return readAllRows().stream()
+        .map(Row::record)
+        .map(
+            record ->
+                WriterRecord.newBuilder()
+                    .setSinkId(record.getSinkId())
+                    .setLogId(record.getLogId())
+                    .setSchemaName(record.getSchemaName())
+                    .setTableName(record.getTableName())
+                    .addAllTableIds(record.getTableIdsList())
+                    .setProgressTableName(record.getProgressTableName())
+                    .addAllProgressTableIds(record.getProgressTableIdsList())
+                    .setTableMarker(record.getTableMarker())
+                    .setMatchedByName(record.getMatchedByName())
+                    .build())
+        .toList();
+  }
+
   /** Returns the records of one sink, newest first. */
   List<Row> readRows(SinkId sinkId) throws SQLException {
     return readRows("sink_id = ?", PREFIX + sinkId);

@@ -52,6 +52,7 @@ import org.sqlite.SQLiteOpenMode;
 final class SqliteSession implements SqlSession {
   private static final long LOCK_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private final List<Path> files;
   private final Path file;
   private final SqlSinkOptions options;
   private final Duration lockTimeout;
@@ -70,14 +71,16 @@ final class SqliteSession implements SqlSession {
   private long describedSchemaVersion = Long.MIN_VALUE;
 
   SqliteSession(
-      Path file,
+      List<Path> files,
+      int shardIndex,
       SqlSinkOptions options,
       Duration lockTimeout,
       boolean marksTables,
       RolledBackRows rolledBackRows) {
     this.rolledBackRows = rolledBackRows;
     this.marksTables = marksTables;
-    this.file = file;
+    this.files = files;
+    file = files.get(shardIndex);
     this.options = options;
     this.lockTimeout = lockTimeout;
   }
@@ -202,7 +205,7 @@ final class SqliteSession implements SqlSession {
 
   @Override
   public ShardReader getShardReader() {
-    return new SqliteShardReader(List.of(file));
+    return new SqliteShardReader(files);
   }
 
   @Override

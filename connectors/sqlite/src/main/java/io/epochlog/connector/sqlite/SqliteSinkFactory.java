@@ -206,7 +206,7 @@ public final class SqliteSinkFactory implements SinkFactory {
     public SqlSinkConnection createConnection(SinkClaim claim) {
       SqliteSession session =
           new SqliteSession(
-              files.get(claim.shardIndex()), options, lockTimeout, marksTables, rolledBackRows);
+              files, claim.shardIndex(), options, lockTimeout, marksTables, rolledBackRows);
       return new SqlSinkConnection(session, options, claim);
     }
   }

@@ -1,39 +1,113 @@
 package io.epochlog.connector.sqlite;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
+import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Two clusters list the shards of one table in different orders. */
 final class SqliteShardOwnershipTest {
-  @Test
-  void admitsOneOfTwoClustersWithDifferentShardOrders(@TempDir Path directory) throws Exception {
-    commitToFirstShard(directory, "jdbc:sqlite:a.db", "jdbc:sqlite:b.db");
+  @TempDir Path directory;
+  private FakeJob forward;
 
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to raise a throwable",
-        () ->
-            assertThatThrownBy(
-                    () -> commitToFirstShard(directory, "jdbc:sqlite:b.db", "jdbc:sqlite:a.db"))
-                .hasMessageContaining("would replay split a"));
+  @BeforeEach
+  void submitForwardJob() {
+    forward = submitJob("a", "a.db", "b.db");
   }
 
-  private static void commitToFirstShard(Path directory, String... urls) throws SinkException {
-    ConnectorOptions options =
-        ConnectorOptions.create("sqlite", directory)
-            .withOption("url", urls)
-            .withOption("table", "events");
-    try (SinkDriver driver =
-        new FakeCatalog().submitJob(SinkContract.SCHEMA, "a").addSink(options).createDriver(0)) {
-      driver.claimVnodes();
-      driver.addRow(0, 1, "row").commitRows();
+  @Test
+  void admitsOneOfTwoClustersWithDifferentShardOrders() throws Exception {
+    commitRow(forward, 0);
+    FakeJob reversed = submitJob("a", "b.db", "a.db");
+
+    // The second claim finds the record of the first.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> commitRow(reversed, 0)).hasMessageContaining("would replay split a");
+    }
+    commitRow(forward, 1);
+    reversed.allowReplay();
+    commitRow(reversed, 0);
+  }
+
+  @Test
+  void fencesAClusterWithoutRowsInAnotherShard() throws Exception {
+    try (SinkDriver late = forward.createDriver(0)) {
+      late.claimVnodes();
+      commitRow(submitJob("a", "b.db", "a.db"), 0);
+
+      assertThatThrownBy(() -> late.addRow(0, 1, "row").commitRows())
+          .hasMessageContaining("is fenced");
+    }
+    assertThatThrownBy(() -> commitRow(forward, 0)).hasMessageContaining("has taken over");
+  }
+
+  @Test
+  void admitsOneOfTwoClustersThatAddTheSameInput() throws Exception {
+    FakeJob reversed = submitJob("b", "b.db", "a.db");
+    for (FakeJob job : List.of(forward, reversed)) {
+      commitRow(job, 0);
+      commitRow(job, 1);
+      job.addSplit("c");
+    }
+    commitRow(forward, 0);
+
+    assertThatThrownBy(() -> commitRow(reversed, 0)).hasMessageContaining("would replay split c");
+  }
+
+  @RepeatedTest(10)
+  void admitsAtMostOneOfTwoConcurrentClusters() throws Exception {
+    FakeJob reversed = submitJob("a", "b.db", "a.db");
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      Future<Boolean> outcome = executor.submit(() -> commitRowOrStop(reversed));
+
+      assertThat(List.of(commitRowOrStop(forward), outcome.get())).contains(false);
+    }
+  }
+
+  private static boolean commitRowOrStop(FakeJob job) throws SinkException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        commitRow(job, 0);
+        return true;
+      } catch (SinkException e) {
+        if (e.getKind() == SinkException.Kind.REJECTED) {
+          assertThat(e).hasMessageEndingWith("--allow-replay");
+          return false;
+        }
+        if (attempt == 20) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private FakeJob submitJob(String splitId, String... paths) {
+    return new FakeCatalog()
+        .submitJob(SinkContract.SCHEMA, splitId)
+        .addSink(
+            ConnectorOptions.create("sqlite", directory)
+                .withOption("path", paths)
+                .withOption("table", "events"));
+  }
+
+  private static void commitRow(FakeJob job, int shardIndex) throws SinkException {
+    try (SinkDriver driver = job.createDriver(shardIndex)) {
+      int vnode = driver.claimVnodes().getFirst().vnode();
+      driver.addRow(vnode, 1, "row").commitRows();
     }
   }
 }
