@@ -1,6 +1,7 @@
 package io.epochlog.cli.admin;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Sets;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.jobfile.JobUpdateParser.ParsedUpdate;
 import io.epochlog.cli.jobfile.SinkTargets;
@@ -13,6 +14,7 @@ import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TableAdoption;
@@ -22,8 +24,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Refuses, with a {@link CommandException}, a change that would write rows into a table twice. */
@@ -134,6 +138,7 @@ final class ReplayGuard {
       long rangeCount = Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount());
       if (!hasEnded || !isEmpty.get()) {
         checkInput(shared, request.getJob(), request.getSplitIdsList());
+        checkLastValues(shared, sink);
         checkSplitLayout(shared, request.getJob(), rangeCount, sink);
       } else if (mayKeepDeletedKeys(sink, shared.target().getSpec())) {
         try {
@@ -180,6 +185,35 @@ final class ReplayGuard {
                         : "Set the sink option deleted_keys: keep if the table is as that job left it, or forget if it was restored or loaded again since"));
       }
     }
+  }
+
+  /**
+   * No order exists between the rows of two jobs, unless the other one has ended before all input
+   * of this one.
+   */
+  private void checkLastValues(SharedTarget shared, SinkSpec sink) {
+    Set<String> names =
+        Sets.intersection(listLastColumns(sink), listLastColumns(shared.target().getSpec()));
+    if (!names.isEmpty()
+        && (!shared.target().hasLastEpoch()
+            || !describeWriter(shared).listStartSplits().isEmpty())) {
+      throw new CommandException(
+          "sink %s could replace the columns %s of %s, which sink %s of job %s also computes with last, by older values. Remove them from the query. Pass %s only if the jobs have no key in common, or this one has the later rows"
+              .formatted(
+                  sink.getName(),
+                  names,
+                  shared.id(),
+                  shared.getSinkName(),
+                  shared.job().getSpec().getName(),
+                  OPTION));
+    }
+  }
+
+  private static Set<String> listLastColumns(SinkSpec sink) {
+    return sink.getConnector().getQuery().getColumnsList().stream()
+        .filter(column -> column.getAggregate() == QueryColumn.Aggregate.LAST)
+        .map(QueryColumn::getName)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private void checkSplitLayout(SharedTarget shared, JobSpec job, long rangeCount, SinkSpec sink) {
@@ -326,6 +360,7 @@ final class ReplayGuard {
   private void checkSharedTarget(SharedTarget shared, StoredJob job, SinkSpec sink) {
     if (!belongsTo(shared, job)) {
       checkInput(shared, job.getSpec(), job.getSourceState().getSplitIds());
+      checkLastValues(shared, sink);
       checkSplitLayout(shared, job.getSpec(), SharingRules.countSplitRanges(job.record()), sink);
     } else if (!shared.target().hasLastEpoch()) {
       throw new CommandException(
@@ -421,7 +456,8 @@ final class ReplayGuard {
         detail,
         shared.isForeign() || !shared.target().hasLastEpoch(),
         shared.target().getSpec().getShardCount(),
-        shared.id());
+        shared.id(),
+        shared.target().getSinkId());
   }
 
   private static List<SinkSpec> getSinks(SubmitJobRequest request) {

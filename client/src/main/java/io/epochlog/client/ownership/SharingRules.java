@@ -6,6 +6,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.Split;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
@@ -30,8 +31,25 @@ public record SharingRules(ConnectorRegistry connectors) {
    * @param job its detailed record
    * @param isWriting whether its sink may still get more input
    * @param table describes the table in messages
+   * @param sinkId the job's sink that writes the table, or empty if it is unknown
    */
-  public record OtherWriter(JobRecord job, boolean isWriting, int shardCount, String table) {}
+  public record OtherWriter(
+      JobRecord job, boolean isWriting, int shardCount, String table, String sinkId) {
+    /** Describes a writer whose table may have all of the job's input. */
+    public OtherWriter(JobRecord job, boolean isWriting, int shardCount, String table) {
+      this(job, isWriting, shardCount, table, "");
+    }
+
+    /** See {@link SourceState#startSplits}. */
+    public List<Split> listStartSplits() {
+      return job.getTargetsList().stream()
+          .filter(target -> target.getSinkId().equals(sinkId))
+          .limit(1)
+          .flatMap(target -> target.getStartSplitsList().stream())
+          .map(JobSources::createSplit)
+          .toList();
+    }
+  }
 
   /** Returns whether each key of {@code sink} must always reach the same shard. */
   public static boolean needsFixedShards(SinkSpec sink) {
@@ -69,7 +87,8 @@ public record SharingRules(ConnectorRegistry connectors) {
             otherJob.getSplitsList().stream().map(JobSources::createSplit).toList(),
             other.isWriting() && !otherJob.getInputEnded(),
             Schemas.fromMessage(otherJob.getSpec().getSchema()),
-            otherJob.getDrained());
+            otherJob.getDrained(),
+            other.listStartSplits());
     try {
       return getSourceFactory(job).findReplayedInput(state, options, splitIds);
     } catch (IOException e) {

@@ -17,7 +17,10 @@ final class EventWriter implements AutoCloseable {
   private Checkpoint checkpoint;
 
   EventWriter(TestCluster cluster) {
-    log = LogClient.connect(cluster.getCluster().getClientConfigFile(), TestCluster.JOB_NAME);
+    log =
+        LogClient.connect(
+            cluster.getCluster().getClientConfigFile().resolveSibling("writer.yaml"),
+            TestCluster.JOB_NAME);
     checkpoint = log.getInitialCheckpoint();
     log.restoreCheckpoint(checkpoint);
     writer = log.openWriter();

@@ -233,7 +233,8 @@ final class InputCheck {
                     other,
                     isWriting,
                     writer.record().getShardCount(),
-                    "table " + location.table()));
+                    "table " + location.table(),
+                    writer.getSinkId().toString()));
   }
 
   private String describeReplay(TableWriter writer, String input) {

@@ -295,11 +295,13 @@ public final class JobCatalog {
     return TargetRecord.newBuilder()
         .setSinkId(sink.getId().toString())
         .setSpec(sink.getSpec())
-        .addAllTableIds(sink.getClaims().listTableIds());
+        .addAllTableIds(sink.getClaims().listTableIds())
+        .addAllStartSplits(sink.getStartSplits());
   }
 
   private static JobRecord removeDetail(JobRecord job) {
     JobRecord.Builder summary = job.toBuilder().clearSplits();
+    summary.getTargetsBuilderList().forEach(TargetRecord.Builder::clearStartSplits);
     if (job.getSpec().hasSource()) {
       summary.getSpecBuilder().getSourceBuilder().getConnectorBuilder().clearOptions();
     }

@@ -233,6 +233,15 @@ public final class JobCommands {
         1,
         log.getSpec().getVnodeCount());
     checkSinkLimits(spec);
+    long skippedRowCount =
+        record.getStartingSequencesList().stream().mapToLong(Long::longValue).sum();
+    if (spec.getConnector().hasQuery()
+        && record.getInheritedSequencesCount() == 0
+        && skippedRowCount > 0
+        && skippedRowCount == log.getSaved().getTotalRows()) {
+      // A backfill may write the input before these offsets into the sink's table.
+      record.addAllStartSplits(log.getSplits().getSplits());
+    }
     log.addSink(
         new SinkState(
             record

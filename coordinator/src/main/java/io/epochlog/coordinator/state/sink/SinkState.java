@@ -20,6 +20,7 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
@@ -40,6 +41,7 @@ public final class SinkState {
   private final long startingRowCount;
   private final List<FormerSinkMessage> replacedSinks;
   private final long[] inheritedSequences;
+  private final List<SplitState> startSplits;
 
   private SinkSpec spec;
   private TableAdoption adoption;
@@ -58,6 +60,7 @@ public final class SinkState {
     startingSequences = Longs.toArray(stored.getStartingSequencesList());
     startingRowCount = Arrays.stream(startingSequences).sum();
     replacedSinks = stored.getReplacedSinksList();
+    startSplits = stored.getStartSplitsList();
     inheritedSequences = Longs.toArray(stored.getInheritedSequencesList());
 
     spec = stored.getSpec();
@@ -87,8 +90,14 @@ public final class SinkState {
         .addAllStartingSequences(getStartingSequences(allVnodes))
         .setRetention(retention.toRecord())
         .addAllReplacedSinks(replacedSinks)
+        .addAllStartSplits(startSplits)
         .addAllInheritedSequences(Longs.asList(inheritedSequences))
         .build();
+  }
+
+  /** Returns the source offsets after which the sink started, or none if they are not recorded. */
+  public List<SplitState> getStartSplits() {
+    return startSplits;
   }
 
   /** Returns the state of a sink that continues from this one's progress in the same tables. */
@@ -101,6 +110,7 @@ public final class SinkState {
             .addAllStartingSequences(getStartingSequences(allVnodes))
             .setRetention(retention.toRecord())
             .setAcceptedOrderEpoch(acceptedOrderEpoch)
+            .addAllStartSplits(startSplits)
             .addAllInheritedSequences(getTruncated().getSequences(allVnodes));
     claims.writeToSuccessor(record);
     return record;

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
@@ -225,11 +226,20 @@ public final class KafkaSourceFactory implements SourceFactory {
         previous
             .state()
             .getPositions(other.splits(), partitions.stream().reduce(-1, Math::max) + 1);
+    List<PartitionPosition> sinkStarts =
+        previous.state().getPositions(other.startSplits(), positions.size());
+    // After an accepted loss, the job may have read offsets below a sink's start again.
+    List<Long> firstOffsets =
+        IntStream.range(0, positions.size())
+            .mapToObj(
+                partition ->
+                    sinkStarts.get(partition).lossCount() == positions.get(partition).lossCount()
+                        ? sinkStarts.get(partition).offset()
+                        : previous.state().getStartPosition(partition).offset())
+            .toList();
     for (int partition : partitions) {
       long start =
-          Math.max(
-              previous.state().getStartPosition(partition).offset(),
-              next.state().getStartPosition(partition).offset());
+          Math.max(firstOffsets.get(partition), next.state().getStartPosition(partition).offset());
       // An earlier release could set an end that the job had passed. Without a baseline, a saved
       // offset beyond the end is only that of the last fetch.
       long previousEnd =
@@ -240,7 +250,10 @@ public final class KafkaSourceFactory implements SourceFactory {
       long end = Math.min(previousEnd, next.state().getEndOffset(partition));
       if (start < end && (other.active() || start < positions.get(partition).offset())) {
         return Optional.of(
-            "topic %s, partition %d from offset %d".formatted(next.topic(), partition, start));
+            "topic %s, partition %d from offset %d".formatted(next.topic(), partition, start)
+                + (other.startSplits().isEmpty()
+                    ? ""
+                    : " (a backfill needs end_offsets: " + firstOffsets + ")"));
       }
     }
     return Optional.empty();

@@ -105,7 +105,8 @@ record TopicSet(List<String> names) {
         selectSplits(job.splits(), topic),
         job.active(),
         job.schema(),
-        job.drained());
+        job.drained(),
+        selectSplits(job.startSplits(), topic));
   }
 
   /** Returns the splits of {@code topic}, named by partition. */
