@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.NodeVersion;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -14,8 +16,10 @@ import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.RaiseFeatureLevelRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkSpec;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +50,44 @@ class FeatureLevelTest {
     keyed.runFor(Duration.ofMillis(300));
 
     assertThat(pollThroughEpoch(keyed)).isPositive();
+  }
+
+  @Test
+  void acceptsQueryOnlyAfterTheRaiseAndKeepsItInSnapshots() throws IOException {
+    coordinator.commitBlob(100);
+    LogState log = coordinator.getState().getLogs().iterator().next();
+    SinkSpec.Builder spec = log.getSinks().iterator().next().getSpec().toBuilder().setName("view");
+    spec.getConnectorBuilder()
+        .getQueryBuilder()
+        .addColumnsBuilder()
+        .setName("copy")
+        .getValueBuilder();
+    String sinkId = UUID.randomUUID().toString();
+    Request.Builder addition = Request.newBuilder();
+    addition
+        .getAddSinkBuilder()
+        .setJobName(log.getSpec().getName())
+        .getSinkBuilder()
+        .setSinkId(sinkId)
+        .setSpec(spec);
+
+    assertThatThrownBy(() -> coordinator.call(addition))
+        .hasMessageContaining("query of sink view requires feature level 0.4");
+    finalizeUpgrade();
+    Request.Builder widening = Request.newBuilder();
+    widening
+        .getUpdateJobBuilder()
+        .setJobName(log.getSpec().getName())
+        .getAddedColumnBuilder()
+        .setName("amount")
+        .setType("int64");
+    coordinator.call(widening);
+    coordinator.call(addition);
+    coordinator.restartFromSnapshot();
+
+    assertThat(coordinator.getState().getJob(log.getSpec().getName()).getSinks())
+        .extracting(SinkState::getSpec)
+        .contains(spec.build());
   }
 
   private static long pollThroughEpoch(ScriptedCoordinator leader) {

@@ -1,9 +1,9 @@
 package io.epochlog.rpc;
 
-import io.epochlog.core.schema.Column;
-import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SchemaMessage;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.List;
 import java.util.Set;
@@ -30,14 +30,20 @@ public final class KeyVersions {
    */
   public static boolean areCompatible(
       JobSpec job, SinkSpec sink, JobSpec otherJob, SinkSpec otherSink) {
-    Schema schema = QueryPlans.getOutputSchema(job, sink.getConnector());
-    Schema otherSchema = QueryPlans.getOutputSchema(otherJob, otherSink.getConnector());
-    List<Column> columns = schema.columns();
-    List<Column> otherColumns = otherSchema.columns();
+    SchemaMessage schema = getOutputSchema(job, sink);
+    SchemaMessage otherSchema = getOutputSchema(otherJob, otherSink);
+    List<ColumnMessage> columns = schema.getColumnsList();
+    List<ColumnMessage> otherColumns = otherSchema.getColumnsList();
     int commonCount = Math.min(columns.size(), otherColumns.size());
     return columns.subList(0, commonCount).equals(otherColumns.subList(0, commonCount))
-        && schema.key().equals(otherSchema.key())
+        && schema.getKeyList().equals(otherSchema.getKeyList())
         && listColumnOptions(sink).equals(listColumnOptions(otherSink));
+  }
+
+  private static SchemaMessage getOutputSchema(JobSpec job, SinkSpec sink) {
+    return sink.getConnector().hasQuery()
+        ? Schemas.toMessage(QueryPlans.getOutputSchema(job, sink.getConnector()))
+        : job.getSchema();
   }
 
   private static Set<ConnectorOption> listColumnOptions(SinkSpec sink) {

@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -119,11 +120,16 @@ public final class QueryPlans {
   }
 
   private static QueryPlan normalizePlan(QueryPlan plan, Schema logSchema) {
+    List<QueryColumn> columns = listColumns(plan, logSchema);
+    if (plan.getFirstAddedColumn() > 0) {
+      // A later planning has the added columns at the position of the asterisk.
+      columns.sort(Comparator.comparing(QueryColumn::getName));
+    }
     QueryPlan.Builder normalized =
         plan.toBuilder()
             .clearText()
             .clearColumns()
-            .addAllColumns(listColumns(plan, logSchema))
+            .addAllColumns(columns)
             .setFirstAddedColumn(Integer.signum(plan.getFirstAddedColumn()))
             .clearDeletesFilteredKeys();
     if (plan.hasGrouping()) {

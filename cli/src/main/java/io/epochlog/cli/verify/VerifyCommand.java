@@ -4,14 +4,18 @@ import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Longs;
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.connector.digest.DigestTable;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkStatus;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,9 +73,26 @@ public final class VerifyCommand {
         SinkDatabase database, RowGenerator generator, VnodeRange vnodes, long[] savedRowCounts)
         throws SQLException;
 
+    /** Returns the table, if the check expects it to stand for all rows and columns of the log. */
+    Optional<String> findUnfilteredTable() {
+      return Optional.empty();
+    }
+
     @Override
     public final Integer call() throws SQLException {
       JobStatus job = queryCluster(admin -> admin.getDetailedJobStatus(jobName));
+      for (SinkStatus sink : job.getSinksList()) {
+        String table =
+            new ConnectorOptions(sink.getConnector()).getString("table", DigestTable.DEFAULT_NAME);
+        if (sink.getConnector().hasQuery()
+            && findUnfilteredTable().equals(Optional.of(table))
+            && !Collections.disjoint(
+                urls, new ConnectorOptions(sink.getConnector()).getList("url"))) {
+          throw new CommandException(
+              "sink %s has a query, and this check needs every row and column"
+                  .formatted(sink.getName()));
+        }
+      }
       int vnodeCount = job.getSpec().getVnodeCount();
       if (partIndex < 0 || partIndex >= partCount || partCount > vnodeCount) {
         throw new CommandException(
@@ -106,6 +127,11 @@ public final class VerifyCommand {
   static final class Digests extends Check {
     @Option(names = "--table", description = "The table (default: ${DEFAULT-VALUE}).")
     private String table = DigestTable.DEFAULT_NAME;
+
+    @Override
+    Optional<String> findUnfilteredTable() {
+      return Optional.of(table);
+    }
 
     @Override
     CheckResult checkPart(
@@ -164,6 +190,11 @@ public final class VerifyCommand {
             "Check the rows committed so far while the sink runs, and DELETE them if they are"
                 + " correct. Later checks continue from there.")
     private boolean dropVerified;
+
+    @Override
+    Optional<String> findUnfilteredTable() {
+      return Optional.of(table);
+    }
 
     @Override
     CheckResult checkPart(

@@ -23,8 +23,11 @@ import io.epochlog.worker.combine.TableDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -75,7 +78,11 @@ class QueryFuzzIT {
             .setQuery(QueryPlanner.planQuery(sql, EventColumn.SCHEMA, false))
             .build();
     SinkQuery query = new SinkQuery(EventColumn.SCHEMA, sink);
-    RowBatch input = createBatch(query.getInputColumns().getSchema(), rows);
+    RowBatch input =
+        createBatch(
+            query.getInputColumns().getSchema(),
+            rows,
+            sink.getQuery().getGrouping().getSpansVnodes() ? 7 : 1);
     List<List<@Nullable Object>> result = new ArrayList<>();
     Optional<Aggregation> aggregation = new ConnectorOptions(sink).findAggregation();
     if (aggregation.isEmpty()) {
@@ -85,7 +92,11 @@ class QueryFuzzIT {
       return result;
     }
     TableDefinition definition = new TableDefinition(query.getOutputSchema(), aggregation.get());
-    ChangeTable table = new ChangeTable(definition, input, 0);
+    Map<Integer, ChangeTable> tables = new TreeMap<>();
+    IntFunction<ChangeTable> tableFinder =
+        row ->
+            tables.computeIfAbsent(
+                input.getVnode(row), _ -> new ChangeTable(definition, input, row));
     KeyedRows keyedRows = new KeyedRows(definition);
     query
         .createEvaluator()
@@ -93,22 +104,24 @@ class QueryFuzzIT {
             input,
             (output, fromRow, toRow) ->
                 keyedRows.addRows(
-                    new KeyedRows.LogRows(input, fromRow, toRow), output, _ -> table));
-    assertThat(table.getEndSequence()).isEqualTo(ROW_COUNT);
-    for (ChangeReader reader = new ChangeReader(definition, List.of(table));
+                    new KeyedRows.LogRows(input, fromRow, toRow), output, tableFinder));
+    assertThat(tables.values().stream().mapToLong(ChangeTable::getEndSequence).sum())
+        .isEqualTo(ROW_COUNT);
+    for (ChangeReader reader = new ChangeReader(definition, List.copyOf(tables.values()));
         reader.hasChanges(); ) {
-      ChangeBatch changes = reader.readChanges(100, Long.MAX_VALUE);
+      ChangeBatch changes =
+          reader.readChanges(tables.size() == 1 ? 100 : Long.MAX_VALUE, Long.MAX_VALUE);
       result.addAll(listRows(changes.getRows(), changes));
     }
     return result;
   }
 
-  private static RowBatch createBatch(Schema schema, List<LogRow> rows) {
+  private static RowBatch createBatch(Schema schema, List<LogRow> rows, int vnodeCount) {
     RowBatch batch = new RowBatch(schema);
     for (int index = 0; index < rows.size(); index++) {
       EventColumn.setValues(batch.beginRow(), schema, rows.get(index).values())
-          .endRow(Operation.INSERT, 0);
-      batch.getSequences()[index] = index;
+          .endRow(Operation.INSERT, index % vnodeCount);
+      batch.getSequences()[index] = index / vnodeCount;
     }
     batch.setEpoch(new Epoch(1));
     return batch;

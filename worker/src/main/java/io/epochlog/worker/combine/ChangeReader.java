@@ -5,29 +5,35 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.schema.Schema;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the changes of tables in batches, one table after the other and each in log order. */
+/**
+ * Reads the changes of tables in batches, one table after the other and each in log order. Groups
+ * that span vnodes are merged within a batch.
+ */
 public final class ChangeReader {
-  private final Schema schema;
+  private static final int MAX_MERGE_INPUT_COUNT = 1024;
+
+  private final TableDefinition definition;
   private final Iterator<ChangeTable> tables;
   private @Nullable ChangeTable table;
   private int[] entries = {};
   private int entryIndex;
   private long remainingCount;
+  private long returnedCount;
 
   /** Creates a reader of {@code tables}, which get no more rows. */
   public ChangeReader(TableDefinition definition, List<ChangeTable> tables) {
-    this.schema = definition.schema;
+    this.definition = definition;
     this.tables = tables.iterator();
     remainingCount = tables.stream().mapToLong(ChangeTable::getChangeCount).sum();
   }
 
-  public long getRemainingCount() {
-    return remainingCount;
+  /** Returns the changes that {@link #readChanges} has returned. */
+  public long getReturnedCount() {
+    return returnedCount;
   }
 
   /** Returns whether any change is unread. */
@@ -37,7 +43,34 @@ public final class ChangeReader {
 
   /** Returns the next changes, until they reach either limit. There must be at least one. */
   public ChangeBatch readChanges(long maxChangeCount, long maxMemoryBytes) {
-    ChangeBatch changes = new ChangeBatch(schema);
+    ChangeBatch changes =
+        definition.spansVnodes()
+            ? mergeChanges(maxChangeCount, maxMemoryBytes)
+            : copyChanges(maxChangeCount, maxMemoryBytes);
+    returnedCount += changes.getRows().getRowCount();
+    return changes;
+  }
+
+  /** The merger and its output share the memory. */
+  private ChangeBatch mergeChanges(long maxChangeCount, long maxMemoryBytes) {
+    GroupMerger merger = new GroupMerger(definition);
+    long maxGroupCount =
+        Math.min(
+            maxChangeCount,
+            maxMemoryBytes / 2 / new RowBatch(definition.schema).getFixedMemoryBytesPerRow());
+    do {
+      merger.addChanges(
+          copyChanges(
+              Math.min(MAX_MERGE_INPUT_COUNT, maxGroupCount - merger.getGroupCount()),
+              maxMemoryBytes / 8));
+    } while (hasChanges()
+        && merger.getGroupCount() < maxGroupCount
+        && merger.getAllocatedBytes() < maxMemoryBytes / 2);
+    return merger.createChanges();
+  }
+
+  private ChangeBatch copyChanges(long maxChangeCount, long maxMemoryBytes) {
+    ChangeBatch changes = new ChangeBatch(definition.schema);
     RowBatch rows = changes.getRows();
     long fittingCount = maxMemoryBytes / rows.getFixedMemoryBytesPerRow();
     int count =

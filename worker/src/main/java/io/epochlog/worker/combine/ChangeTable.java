@@ -2,10 +2,8 @@ package io.epochlog.worker.combine;
 
 import com.google.common.base.Preconditions;
 import io.epochlog.client.connector.ChangeBatch;
-import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive rows of one vnode, combined by key and stored in columns. Not thread-safe, but any
@@ -15,7 +13,6 @@ public final class ChangeTable {
   private static final int MAX_CHANGE_COUNT = KeyIndex.NUMBER_MASK;
 
   private static final int OBJECT_BYTES = 400;
-  private static final int COLUMN_OBJECT_BYTES = 100;
 
   private final int vnode;
   private final long firstEpoch;
@@ -25,8 +22,7 @@ public final class ChangeTable {
   private final EntryPositions positions;
   private final EntryLayout layout;
 
-  /** Null for the key columns. */
-  private final @Nullable CombinedColumn[] columns;
+  private final CombinedColumns columns;
 
   private long endSequence;
   private TableSize size = TableSize.ZERO;
@@ -42,10 +38,7 @@ public final class ChangeTable {
     keys = new KeyIndex(definition);
     positions = new EntryPositions(firstSequence);
     layout = definition.createLayout(positions);
-    columns = new @Nullable CombinedColumn[definition.schema.getColumnCount()];
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] = definition.createColumn(index);
-    }
+    columns = new CombinedColumns(definition);
   }
 
   /** Makes the table stand for {@code rowCount} further log rows, which continue the vnode. */
@@ -63,24 +56,15 @@ public final class ChangeTable {
     exact =
         exact
             && getChangeCount() + toRow - fromRow < MAX_CHANGE_COUNT
-            && canCombineFloats(rows, fromRow, toRow);
+            && columns.canCombineFloats(rows, fromRow, toRow);
     if (!exact) {
       return;
     }
-    int previousCapacity = positions.getCapacity();
+
     keys.numberKeys(keyedRows, fromRow, toRow);
     layout.assignEntries(rows, keyedRows.entries, fromRow, toRow);
-    for (int index = 0; index < columns.length; index++) {
-      CombinedColumn column = columns[index];
-      if (column == null) {
-        continue;
-      }
-      if (positions.getCapacity() > previousCapacity) {
-        column.growCapacity(positions.getCapacity());
-      }
-      column.addValues(
-          rows.getColumn(index), rows.getOperationCodes(), keyedRows.entries, fromRow, toRow);
-    }
+    columns.growCapacity(positions.getCapacity());
+    columns.addValues(rows, keyedRows.entries, fromRow, toRow);
     size = new TableSize(getChangeCount(), sumAllocatedBytes(), positions.getDistantRepeatCount());
   }
 
@@ -111,11 +95,10 @@ public final class ChangeTable {
   }
 
   private long sumAllocatedBytes() {
-    long byteCount = OBJECT_BYTES + keys.getAllocatedBytes() + positions.getAllocatedBytes();
-    for (CombinedColumn column : columns) {
-      byteCount += column == null ? 0 : COLUMN_OBJECT_BYTES + column.getAllocatedBytes();
-    }
-    return byteCount;
+    return OBJECT_BYTES
+        + keys.getAllocatedBytes()
+        + positions.getAllocatedBytes()
+        + columns.getAllocatedBytes();
   }
 
   /** Returns the entries of the changes, in log order. */
@@ -138,34 +121,9 @@ public final class ChangeTable {
   void appendChange(int entry, ChangeBatch output) {
     RowBatch rows = output.getRows();
     int row = rows.reserveRows(1);
-    rows.getOperationCodes()[row] = positions.getOperationCode(entry);
-    rows.getVnodes()[row] = vnode;
-    rows.getSequences()[row] = positions.getSequence(entry);
-    output.setEpoch(row, positions.getEpoch(entry));
+    positions.copyPosition(entry, vnode, output, row);
     keys.copyKey(layout.getKey(entry), definition, rows, row);
-    for (int index = 0; index < columns.length; index++) {
-      CombinedColumn column = columns[index];
-      if (column != null) {
-        column.copyValue(entry, output, index, row);
-      }
-    }
+    columns.copyValues(entry, output, row);
     rows.commitRows(1);
-  }
-
-  private boolean canCombineFloats(RowBatch rows, int fromRow, int toRow) {
-    for (int index = 0; index < columns.length; index++) {
-      ColumnVector values = rows.getColumn(index);
-      if (columns[index] instanceof ValueColumn || !values.getDefinition().type().isFloat()) {
-        continue;
-      }
-      for (int row = fromRow; row < toRow; row++) {
-        if (!(columns[index] == null
-            ? FloatValues.isCanonicalKey(values, row)
-            : FloatValues.isSummable(values, row))) {
-          return false;
-        }
-      }
-    }
-    return true;
   }
 }

@@ -1,6 +1,8 @@
 package io.epochlog.worker.combine;
 
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,6 +60,15 @@ final class EntryPositions {
     operationCodes.setValue(entry, operationCode);
     epochs.setValue(entry, epoch);
     sequences.setValue(entry, sequence);
+  }
+
+  /** Writes the position of an entry to a reserved row. */
+  void copyPosition(int entry, int vnode, ChangeBatch output, int row) {
+    RowBatch rows = output.getRows();
+    rows.getOperationCodes()[row] = getOperationCode(entry);
+    rows.getVnodes()[row] = vnode;
+    rows.getSequences()[row] = getSequence(entry);
+    output.setEpoch(row, getEpoch(entry));
   }
 
   void setOperation(int entry, Operation operation) {

@@ -70,7 +70,7 @@ public final class KeyedRows {
     return growth;
   }
 
-  private void encodeKeys(RowBatch rows) {
+  void encodeKeys(RowBatch rows) {
     int rowCount = rows.getRowCount();
     computeOffsets(rows);
     int[] positions = entries;

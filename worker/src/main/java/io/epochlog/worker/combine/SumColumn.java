@@ -94,7 +94,7 @@ final class SumColumn implements CombinedColumn {
     unscaledParts.setValue(entry, overflows ? value : sum);
   }
 
-  private void addWide(int entry, BigDecimal value) {
+  void addWide(int entry, BigDecimal value) {
     if (entry >= wideParts.length) {
       wideParts = Arrays.copyOf(wideParts, capacity);
     }

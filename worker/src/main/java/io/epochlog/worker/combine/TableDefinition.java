@@ -50,6 +50,10 @@ public final class TableDefinition {
             .anyMatch(index -> schema.getColumn(index).type().isVariableWidth());
   }
 
+  boolean spansVnodes() {
+    return rule instanceof Aggregation aggregation && aggregation.spansVnodes();
+  }
+
   EntryLayout createLayout(EntryPositions positions) {
     return rule instanceof CombiningRule.Upsert upsert
         ? new UpsertLayout(positions, upsert.versionIndex())

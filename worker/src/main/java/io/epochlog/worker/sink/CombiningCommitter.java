@@ -307,7 +307,7 @@ final class CombiningCommitter implements Committer {
       scheduleAdvance(delayNanos);
     } else {
       ChangeReader changes = transaction.changes();
-      long previousCount = changes.getRemainingCount();
+      long previousCount = changes.getReturnedCount();
       long maxChangeCount =
           Math.min(
               Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8),
@@ -317,7 +317,7 @@ final class CombiningCommitter implements Committer {
           transaction,
           sink.writeChanges(maxBytes -> changes.readChanges(maxChangeCount, maxBytes)),
           accepted -> {
-            rateLimiter.chargeRows(previousCount - changes.getRemainingCount());
+            rateLimiter.chargeRows(changes.getReturnedCount() - previousCount);
             if (!accepted) {
               if (policy.recordRefusal(transaction.selection())) {
                 getBacklog().refuseTables(transaction.selection());

@@ -1,0 +1,93 @@
+package io.epochlog.worker.combine;
+
+import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.RowBatch;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link CombinedColumn}s of one table. */
+final class CombinedColumns {
+  private static final int COLUMN_OBJECT_BYTES = 100;
+
+  /** Null for the key columns. */
+  private final @Nullable CombinedColumn[] columns;
+
+  private int capacity;
+
+  CombinedColumns(TableDefinition definition) {
+    columns = new @Nullable CombinedColumn[definition.schema.getColumnCount()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = definition.createColumn(index);
+    }
+  }
+
+  void growCapacity(int entryCapacity) {
+    for (int index = 0; entryCapacity > capacity && index < columns.length; index++) {
+      CombinedColumn column = columns[index];
+      if (column != null) {
+        column.growCapacity(entryCapacity);
+      }
+    }
+    capacity = entryCapacity;
+  }
+
+  /** See {@link CombinedColumn#addValues}. */
+  void addValues(RowBatch rows, int[] entries, int fromRow, int toRow) {
+    for (int index = 0; index < columns.length; index++) {
+      CombinedColumn column = columns[index];
+      if (column != null) {
+        column.addValues(rows.getColumn(index), rows.getOperationCodes(), entries, fromRow, toRow);
+      }
+    }
+  }
+
+  void addWideSums(ChangeBatch changes, int[] entries) {
+    for (int index = 0; index < columns.length; index++) {
+      if (changes.hasWideSums(index) && columns[index] instanceof SumColumn column) {
+        for (int row = 0; row < changes.getRows().getRowCount(); row++) {
+          BigDecimal sum = changes.findWideSum(index, row);
+          if (sum != null) {
+            column.addWide(entries[row], sum);
+          }
+        }
+      }
+    }
+  }
+
+  /** Writes the values of an entry to a reserved row. */
+  void copyValues(int entry, ChangeBatch output, int row) {
+    for (int index = 0; index < columns.length; index++) {
+      CombinedColumn column = columns[index];
+      if (column != null) {
+        column.copyValue(entry, output, index, row);
+      }
+    }
+  }
+
+  long getAllocatedBytes() {
+    long byteCount = 0;
+    for (CombinedColumn column : columns) {
+      byteCount += column == null ? 0 : COLUMN_OBJECT_BYTES + column.getAllocatedBytes();
+    }
+    return byteCount;
+  }
+
+  /** Returns whether the floats in the keys and the sums of these rows can be combined exactly. */
+  boolean canCombineFloats(RowBatch rows, int fromRow, int toRow) {
+    for (int index = 0; index < columns.length; index++) {
+      ColumnVector values = rows.getColumn(index);
+      if (columns[index] instanceof ValueColumn || !values.getDefinition().type().isFloat()) {
+        continue;
+      }
+      for (int row = fromRow; row < toRow; row++) {
+        if (!(columns[index] == null
+            ? FloatValues.isCanonicalKey(values, row)
+            : FloatValues.isSummable(values, row))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+}
