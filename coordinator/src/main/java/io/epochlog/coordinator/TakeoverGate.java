@@ -1,9 +1,13 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -20,16 +24,29 @@ final class TakeoverGate {
   private static final int RELEASE_BATCH_COUNT = 16;
 
   private final Term term;
-  private final long startEpochSum;
+  private final Map<LogState, Epoch> startEpochs = new HashMap<>();
   private final Queue<CompletableFuture<Void>> heldRequests = new ArrayDeque<>();
+
+  /** The jobs whose checkpoint opens the gate: most of many jobs, and otherwise one. */
+  private final int requiredJobCount;
+
   private boolean open;
 
   TakeoverGate(Term term) {
     this.term = term;
-    startEpochSum = sumCommittedEpochs();
+    for (LogState log : term.getState().getLogs()) {
+      if (log.getCommittedEpoch().value() > 0) {
+        startEpochs.put(log, log.getCommittedEpoch());
+      }
+    }
+    boolean hasManyJobs = term.shouldBatchCheckpoints();
+    requiredJobCount = hasManyJobs ? term.getActorCounts().writingJobCount() * 9 / 10 : 1;
     open =
-        startEpochSum == 0
-            || !term.getOptions().pollTimeouts().isLargeGroup(term.getState().getWorkers().size());
+        startEpochs.isEmpty()
+            || !(hasManyJobs
+                || term.getOptions()
+                    .pollTimeouts()
+                    .isLargeGroup(term.getState().getWorkers().size()));
     releaseRequests();
   }
 
@@ -47,7 +64,10 @@ final class TakeoverGate {
   }
 
   private void releaseRequests() {
-    if (term.isStopped() || term.hasElapsed(0, MAX_HOLD) || sumCommittedEpochs() != startEpochSum) {
+    if (open
+        || term.isStopped()
+        || term.hasElapsed(0, MAX_HOLD)
+        || countAdvancedJobs() >= requiredJobCount) {
       open = true;
       for (int count = 0; count < RELEASE_BATCH_COUNT && !heldRequests.isEmpty(); count++) {
         heldRequests.remove().complete(null);
@@ -58,9 +78,9 @@ final class TakeoverGate {
     }
   }
 
-  private long sumCommittedEpochs() {
-    return term.getState().getLogs().stream()
-        .mapToLong(log -> log.getCommittedEpoch().value())
-        .sum();
+  private long countAdvancedJobs() {
+    return startEpochs.entrySet().stream()
+        .filter(start -> !start.getKey().getCommittedEpoch().equals(start.getValue()))
+        .count();
   }
 }

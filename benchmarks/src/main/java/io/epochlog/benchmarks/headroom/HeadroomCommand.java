@@ -213,10 +213,14 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
 
   /** Adds the blobs that the leader expects for the outage, at the blob age that it chooses. */
   private void fillBacklog(AdminClient admin) {
-    long remainingSeconds =
-        Math.max(0, admin.getStatus().getSecondsToMetadataLimit() - load.backlog.toSeconds());
+    GetStatusResponse start = admin.getStatus();
+    long targetBytes =
+        start.getMetadataUsedBytes()
+            + (start.getMetadataLimitBytes() - start.getMetadataUsedBytes())
+                * load.backlog.toSeconds()
+                / start.getSecondsToMetadataLimit();
     setInterval(admin, LightNodes.FILL_INTERVAL);
-    waitForStatus(admin, status -> status.getSecondsToMetadataLimit() <= remainingSeconds);
+    waitForStatus(admin, status -> status.getMetadataUsedBytes() >= targetBytes);
     setInterval(admin, INTERVAL);
   }
 

@@ -48,6 +48,10 @@ final class LightBlobNode {
 
   private void handleResponse(BlobHeartbeatResponse response) {
     sendFullInventory = response.getSendFullInventory();
+    heartbeat.setInventoryToken(response.getInventoryToken());
+    if (response.hasFirstNewBlobId() && !heartbeat.hasFirstNewBlobId()) {
+      heartbeat.setFirstNewBlobId(response.getFirstNewBlobId());
+    }
     response.getDeleteBlobIdsList().forEach(lengths::remove);
     changedBlobIds.addAll(response.getDeleteBlobIdsList());
     long intervalMillis = Math.max(HEARTBEAT_INTERVAL_MILLIS, response.getMinHeartbeatIntervalMs());

@@ -1,5 +1,6 @@
 package io.epochlog.benchmarks.headroom;
 
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
@@ -27,6 +28,7 @@ final class LightWorker {
             Request.newBuilder()
                 .setPollAssignments(
                     PollAssignmentsRequest.newBuilder()
+                        .setNodeVersion(NodeVersions.CURRENT)
                         .setWorker(identity)
                         .setProcessorCount(1)
                         .setVersion(version));

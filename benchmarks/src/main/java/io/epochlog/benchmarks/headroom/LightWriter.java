@@ -39,12 +39,14 @@ final class LightWriter {
   private final BlobLengthSender lengthSender;
 
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
+  private ReportPhaseRequest answeredReport = ReportPhaseRequest.getDefaultInstance();
   private long pollNumber;
   private long barrierEpoch;
   private long creditLimitBytes;
   private long lastSegmentEpoch;
   private long blobLength;
   private int blobSegmentCount;
+  private int shortIntervalCount;
   private long segmentsPerBlob = MIN_SECONDS_PER_BLOB;
 
   LightWriter(
@@ -119,11 +121,19 @@ final class LightWriter {
 
   private void handlePollResponse(PollWriterResponse poll) {
     creditLimitBytes = poll.getCreditLimitBytes();
+    if (poll.getNeedsReport()
+        && answeredReport.getSegment().getSegmentNumber() == poll.getBarrierEpoch()) {
+      sendReport(answeredReport);
+      answeredReport = ReportPhaseRequest.getDefaultInstance();
+    }
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
       long intervalMillis = poll.getNextBarrierInMs() - poll.getBarrierDelayUs() / 1_000;
+      // A late barrier also has a short interval, but only once.
+      shortIntervalCount =
+          intervalMillis <= LightNodes.FILL_INTERVAL.toMillis() + 1 ? shortIntervalCount + 1 : 0;
       segmentsPerBlob =
-          intervalMillis <= LightNodes.FILL_INTERVAL.toMillis() + 1
+          shortIntervalCount > 3
               ? 1
               : Math.max(MIN_SECONDS_PER_BLOB, poll.getMaxBlobAgeMs() / 1_000);
       long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
@@ -200,6 +210,7 @@ final class LightWriter {
   }
 
   private void sendReport(ReportPhaseRequest report) {
-    client.sendRequest(() -> Request.newBuilder().setReportPhase(report), _ -> {});
+    client.sendRequest(
+        () -> Request.newBuilder().setReportPhase(report), _ -> answeredReport = report);
   }
 }

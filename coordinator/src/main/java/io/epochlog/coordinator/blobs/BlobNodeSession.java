@@ -25,13 +25,13 @@ final class BlobNodeSession {
   /** Deletions that no event announced, as after an unknown outcome, are sought this often. */
   private static final int HEARTBEATS_PER_SCAN = 40;
 
-  private static final int SCANNED_REPLICAS_PER_HEARTBEAT = 64;
+  private static final int SCANNED_REPLICAS_PER_HEARTBEAT = 32;
   private static final int MAX_DELETIONS_PER_REPLY = 4096;
 
   private static final int MAX_REPLICAS_PER_STEP = 256;
 
   private final InventoryToken token;
-  private final Map<Long, Long> lengths = new HashMap<>();
+  private Map<Long, Long> lengths = new HashMap<>();
   private final SortedSet<Long> deletedBlobIds = new TreeSet<>();
 
   /** Replicas of blobs whose record does not list this node, as after a move or a repair. */
@@ -98,7 +98,7 @@ final class BlobNodeSession {
     }
     if (heartbeat.getFullInventory()) {
       restoreFirstNewBlobId(heartbeat);
-      lengths.clear();
+      lengths = HashMap.newHashMap(heartbeat.getReplicasCount());
       deletedBlobIds.clear();
       surplusBlobIds.clear();
       hasInventory = true;
@@ -120,7 +120,9 @@ final class BlobNodeSession {
       } else {
         lengths.put(replica.getBlobId(), replica.getLength());
         highestBlobId = Math.max(highestBlobId, replica.getBlobId());
-        classifyReplica(replica.getBlobId(), blobs);
+        if (!heartbeat.getFullInventory()) {
+          classifyReplica(replica.getBlobId(), blobs);
+        }
       }
     }
     relayed &= !hasInventory;
@@ -128,6 +130,19 @@ final class BlobNodeSession {
         .values()
         .removeIf(truncation -> getLength(truncation.getBlobId()) <= truncation.getLength());
     evictedBlobIds.retainAll(lengths.keySet());
+    continueScan(heartbeat, blobs);
+    return true;
+  }
+
+  private void continueScan(BlobHeartbeatRequest heartbeat, BlobTable blobs) {
+    if (heartbeat.getFullInventory()) {
+      // A new leader's first checkpoint waits for the inventories, but not for their deletions.
+      startScan(
+          Math.clamp(
+              lengths.size() / HEARTBEATS_PER_SCAN,
+              MAX_REPLICAS_PER_STEP,
+              MAX_DELETIONS_PER_REPLY));
+    }
     if (heartbeat.getHeartbeatNumber() % HEARTBEATS_PER_SCAN == 0) {
       if (unscannedCount == 0) {
         startScan(SCANNED_REPLICAS_PER_HEARTBEAT);
@@ -135,9 +150,9 @@ final class BlobNodeSession {
       growthByBlobId.keySet().removeIf(blobId -> isFinal(blobs.findBlob(blobId)));
     }
     for (int count = Math.min(unscannedCount, scanBatchSize); count > 0; count--) {
-      classifyReplica(scanBlobIds[--unscannedCount], blobs);
+      classifyReplica(scanBlobIds[scanBlobIds.length - unscannedCount], blobs);
+      unscannedCount--;
     }
-    return true;
   }
 
   /**

@@ -59,6 +59,7 @@ final class ClusterController {
 
   private long lastFlushActiveNanos;
   private long lastStorageUpdateActiveNanos;
+  private long lastBudgetUpdateActiveNanos;
   private UsableNodes usableNodes = new UsableNodes(List.of(), List.of());
   private boolean isAnnouncementScheduled;
   private boolean initializing;
@@ -116,10 +117,16 @@ final class ClusterController {
             lastStorageUpdateActiveNanos,
             timeouts.getStorageUpdateInterval(
                 blobs.getNodes().getUpNodeCount(), jobsByLogId.size()))) {
-      term.updateActorCounts();
       lastStorageUpdateActiveNanos = term.getActiveNanos();
       blobs.advanceState();
-      blobs.getDisks().updateBudget(this::getJob);
+      if (isForced
+          || !term.shouldBatchCheckpoints()
+          || term.hasElapsed(
+              lastBudgetUpdateActiveNanos, timeouts.getJobCheckInterval(jobsByLogId.size()))) {
+        lastBudgetUpdateActiveNanos = term.getActiveNanos();
+        term.updateActorCounts();
+        blobs.getDisks().updateBudget(this::getJob);
+      }
     }
     advanceJobs(isForced);
     defaultReadBudget.advanceState();

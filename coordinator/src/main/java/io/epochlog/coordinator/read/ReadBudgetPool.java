@@ -44,6 +44,10 @@ final class ReadBudgetPool {
     return queuesBySinkId.containsKey(sinkId);
   }
 
+  boolean hasActiveSinks() {
+    return !queuesBySinkId.isEmpty();
+  }
+
   /** Completes with the requested bytes once there is budget, or with 0 after a timeout. */
   CompletableFuture<Long> acquireBudget(AcquireReadBudgetRequest request) {
     SinkBudgetQueue.Waiter waiter =

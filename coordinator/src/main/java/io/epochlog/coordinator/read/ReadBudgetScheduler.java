@@ -64,7 +64,9 @@ public final class ReadBudgetScheduler {
 
   /** Answers waiting sink tasks. Called on each tick. */
   public void advanceState() {
-    jobPool.advanceState();
+    if (hasJobLimit() || jobPool.hasActiveSinks()) {
+      jobPool.advanceState();
+    }
   }
 
   /** Answers the sink tasks that wait under the job's own limit with no bytes. */

@@ -190,7 +190,7 @@ final class SinkTaskScheduler {
     } else {
       next =
           balanceCatchUp(sessions, planner, spec)
-              .orElseGet(() -> improvePlan(sessions, planner, spec, estimateLoads(commitShare)));
+              .orElseGet(() -> improvePlan(sessions, planner, spec, commitShare));
     }
     PhaseKind kind = sessions.isEmpty() || !lost.isEmpty() ? PhaseKind.RECOVERY : PhaseKind.RESCALE;
     return next.equals(sinkTasks)
@@ -274,8 +274,12 @@ final class SinkTaskScheduler {
   }
 
   private List<PlannedSinkTask> improvePlan(
-      List<SinkTaskSession> sessions, SinkTaskPlanner planner, SinkSpec spec, VnodeLoads loads) {
+      List<SinkTaskSession> sessions, SinkTaskPlanner planner, SinkSpec spec, double commitShare) {
     List<PlannedSinkTask> sinkTasks = Lists.transform(sessions, SinkTaskSession::getSinkTask);
+    if (term.shouldBatchCheckpoints() && !mayReplan(sessions, planner, spec)) {
+      return sinkTasks;
+    }
+    VnodeLoads loads = estimateLoads(commitShare);
     Set<PlannedSinkTask> movable = selectSinkTasks(sessions, SinkTaskSession::isCheapToRestart);
     List<PlannedSinkTask> fresh = planner.planSinkTasks(spec, loads);
     boolean isMoreEven =
@@ -301,6 +305,18 @@ final class SinkTaskScheduler {
     }
     needsSpread = movable.size() < sinkTasks.size();
     return planner.spreadSinkTasks(sinkTasks, movable::contains, loads);
+  }
+
+  /** Among many jobs, a trial plan is computed only if it could be applied now. */
+  private boolean mayReplan(
+      List<SinkTaskSession> sessions, SinkTaskPlanner planner, SinkSpec spec) {
+    if (needsSpread && term.hasElapsed(0, REPLAN_DELAY)) {
+      return true;
+    }
+    return term.getActiveNanos() >= replanActiveNanos
+        && (spec.getCoordinated()
+            || planner.isClearlyWider(sessions.size(), planner.countSinkTasks(spec))
+            || sessions.stream().allMatch(SinkTaskSession::isWaitingForSink));
   }
 
   private void delayReplan(Duration delay) {

@@ -126,9 +126,14 @@ public final class ClusterState {
   public List<FormerSinkMessage> listFormerSinks(LogState log, SinkState sink) {
     List<FormerSinkMessage> replaced = sink.getReplacedSinks();
     List<String> replacedIds = replaced.stream().map(FormerSinkMessage::getSinkId).toList();
+    List<LogState> logs =
+        catalog
+            .streamLogIdsWithFormerTargets()
+            .flatMap(id -> Stream.ofNullable(findLog(id)))
+            .toList();
     return Stream.concat(
             replaced.stream().map(former -> catalog.addTableIds(log, former)),
-            catalog.listRemovedSinks(getLogs(), log, sink.getSpec()).stream()
+            catalog.listRemovedSinks(logs, log, sink.getSpec()).stream()
                 .filter(removed -> !replacedIds.contains(removed.getSinkId())))
         .toList();
   }

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.state;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.coordinator.proto.AdvanceRetention;
@@ -35,7 +36,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +56,14 @@ public final class MetadataStateMachine {
   /** An entry, and its only command, which has passed its checks against the current state. */
   private record PreparedEntry(byte[] bytes, CheckpointCommitter committer) {}
 
+  /** An entry that this member has proposed, and its commands. */
+  private record ProposedEntry(byte[] bytes, CommandBatch batch) {}
+
+  /** More than a leader usually has in flight. */
+  private static final int MAX_PROPOSED_ENTRY_COUNT = 8;
+
+  private final Queue<ProposedEntry> proposedEntries =
+      EvictingQueue.create(MAX_PROPOSED_ENTRY_COUNT);
   private ClusterState state = new ClusterState(SnapshotHeader.getDefaultInstance());
   private @Nullable PreparedEntry preparedEntry;
 
@@ -76,6 +87,17 @@ public final class MetadataStateMachine {
     }
   }
 
+  /** Saves the parsing of {@code entry}, which must be the serialized form of {@code commands}. */
+  public void recordProposal(byte[] entry, List<Command> commands) {
+    proposedEntries.add(
+        new ProposedEntry(
+            entry,
+            CommandBatch.newBuilder()
+                .setFormatVersion(COMMAND_FORMAT_VERSION)
+                .addAllCommands(commands)
+                .build()));
+  }
+
   /** Applies a serialized {@link CommandBatch} and returns its {@link CommandResults}. */
   public byte[] applyBatch(byte[] bytes) {
     PreparedEntry prepared = preparedEntry;
@@ -89,7 +111,7 @@ public final class MetadataStateMachine {
     }
     CommandBatch batch;
     try {
-      batch = EntryCompression.parseEntry(bytes);
+      batch = parseEntry(bytes);
     } catch (InvalidProtocolBufferException malformed) {
       throw new IllegalStateException(
           "a log entry of " + bytes.length + " bytes is malformed", malformed);
@@ -132,6 +154,17 @@ public final class MetadataStateMachine {
   public void restoreSnapshot(InputStream input) throws IOException {
     preparedEntry = null;
     state = SnapshotCodec.readSnapshot(input);
+  }
+
+  private CommandBatch parseEntry(byte[] bytes) throws InvalidProtocolBufferException {
+    for (Iterator<ProposedEntry> entries = proposedEntries.iterator(); entries.hasNext(); ) {
+      ProposedEntry proposed = entries.next();
+      if (Arrays.equals(proposed.bytes(), bytes)) {
+        entries.remove();
+        return proposed.batch();
+      }
+    }
+    return EntryCompression.parseEntry(bytes);
   }
 
   private void dispatchCommand(Command command, CommandResult.Builder result) {

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.term;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -171,6 +172,8 @@ public final class CommandQueue {
     if (batch.size() == 1 && batch.getFirst().command().hasCommitCheckpoint()) {
       term.getStateMachine()
           .prepareCheckpoint(entry, batch.getFirst().command().getCommitCheckpoint());
+    } else {
+      term.getStateMachine().recordProposal(entry, Lists.transform(batch, Submission::command));
     }
     applied.whenComplete(
         (results, failure) -> completeBatch(batch, failure == null ? results : null));

@@ -79,6 +79,7 @@ public record PollTimeouts(Duration periodPerCaller) {
 
   private Duration scalePeriod(int callerCount, Duration minimum, Duration maximum) {
     return Comparators.max(
-        minimum, Comparators.min(maximum, periodPerCaller.multipliedBy(callerCount)));
+        minimum,
+        Comparators.min(maximum, Duration.ofNanos(periodPerCaller.toNanos() * callerCount)));
   }
 }

@@ -103,7 +103,7 @@ final class CheckpointPipeline {
 
   void recordCommit(long epoch) {
     completions.recordCompletion(epoch);
-    timer.recordCommit();
+    timer.recordCommit(term.shouldBatchCheckpoints());
     if (term.shouldBatchCheckpoints()) {
       schedule.alignNextBarrier();
     }

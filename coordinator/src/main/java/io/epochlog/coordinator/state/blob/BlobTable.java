@@ -47,6 +47,10 @@ public final class BlobTable {
   public static final int REPLICA_COUNT = 3;
 
   private final NavigableMap<Long, BlobRecord> blobs = new TreeMap<>();
+
+  /** Each checkpoint looks these up several times, at a cost that must not grow with a backlog. */
+  private final Map<Long, BlobRecord> openBlobs = new HashMap<>();
+
   private final Map<String, LogBlobs> blobsByLogId = new HashMap<>();
   private final Multiset<String> replicaCounts = HashMultiset.create();
   private final Multiset<String> openReplicaCounts = HashMultiset.create();
@@ -84,7 +88,8 @@ public final class BlobTable {
 
   /** Returns the record of a blob that is not deleted. */
   public @Nullable BlobRecord findBlob(long blobId) {
-    return blobs.get(blobId);
+    BlobRecord open = openBlobs.get(blobId);
+    return open == null ? blobs.get(blobId) : open;
   }
 
   /** Returns a view of the blobs with an id above {@code blobId}, in id order. */
@@ -235,6 +240,7 @@ public final class BlobTable {
   public void replaceGrownBlob(BlobRecord grown) {
     BlobRecord previous = requireNonNull(blobs.put(grown.getBlobId(), grown));
     requireNonNull(blobsByLogId.get(grown.getLogId())).replaceBlob(previous, grown);
+    openBlobs.replace(grown.getBlobId(), grown);
   }
 
   /** Keeps the frames of a staged cut, until {@link #releaseExtent}. */
@@ -325,6 +331,7 @@ public final class BlobTable {
     blobsByLogId.computeIfAbsent(blob.getLogId(), _ -> new LogBlobs()).addBlob(blob);
     replicaCounts.addAll(blob.getNodeIdsList());
     if (!blob.getClosed()) {
+      openBlobs.put(blob.getBlobId(), blob);
       openReplicaCounts.addAll(blob.getNodeIdsList());
     }
   }
@@ -337,6 +344,7 @@ public final class BlobTable {
     requireNonNull(blobsByLogId.get(blob.getLogId())).removeBlob(blob);
     blob.getNodeIdsList().forEach(replicaCounts::remove);
     if (!blob.getClosed()) {
+      openBlobs.remove(blobId);
       blob.getNodeIdsList().forEach(openReplicaCounts::remove);
     }
   }

@@ -315,4 +315,9 @@ public final class JobCatalog {
       droppedJobBytes -= droppedJobs.remove().serialized().size();
     }
   }
+
+  /** Returns the ids of the logs that {@link #listRemovedSinks} needs, in ascending order. */
+  public Stream<String> streamLogIdsWithFormerTargets() {
+    return formerTargetsByLogId.keySet().stream();
+  }
 }

@@ -58,7 +58,8 @@ public final class CheckpointTimer {
     lastNodeId = nodeId;
   }
 
-  public void recordCommit() {
+  /** If {@code hasManyJobs}, one pause delays many of them, so only long ones are logged. */
+  public void recordCommit(boolean hasManyJobs) {
     long nowNanos = loop.getNanoTime();
     samples.add(
         new Sample(
@@ -71,7 +72,7 @@ public final class CheckpointTimer {
       return;
     }
     Sample slowest = Collections.max(samples, Comparator.comparingLong(Sample::commitNanos));
-    if (slowest.commitNanos() > SLOW_NANOS) {
+    if (slowest.commitNanos() > (hasManyJobs ? 10 : 1) * SLOW_NANOS) {
       Sample medians =
           new Sample(
               computeMedian(Sample::firstReportNanos),
