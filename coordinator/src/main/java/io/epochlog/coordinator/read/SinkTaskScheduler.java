@@ -276,7 +276,7 @@ final class SinkTaskScheduler {
   private List<PlannedSinkTask> improvePlan(
       List<SinkTaskSession> sessions, SinkTaskPlanner planner, SinkSpec spec, double commitShare) {
     List<PlannedSinkTask> sinkTasks = Lists.transform(sessions, SinkTaskSession::getSinkTask);
-    if (term.shouldBatchCheckpoints() && !mayReplan(sessions, planner, spec)) {
+    if (!mayReplan(sessions, planner, spec)) {
       return sinkTasks;
     }
     VnodeLoads loads = estimateLoads(commitShare);
@@ -307,10 +307,17 @@ final class SinkTaskScheduler {
     return planner.spreadSinkTasks(sinkTasks, movable::contains, loads);
   }
 
-  /** Among many jobs, a trial plan is computed only if it could be applied now. */
+  /**
+   * A trial plan would delay the first checkpoint of a large cluster's new leader. Among many jobs,
+   * it is computed only if it could be applied now.
+   */
   private boolean mayReplan(
       List<SinkTaskSession> sessions, SinkTaskPlanner planner, SinkSpec spec) {
-    if (needsSpread && term.hasElapsed(0, REPLAN_DELAY)) {
+    if (term.getOptions().pollTimeouts().isLargeGroup(term.getActorCounts().sinkTaskCount())
+        && !term.hasElapsed(0, REPLAN_DELAY)) {
+      return false;
+    }
+    if (needsSpread || !term.shouldBatchCheckpoints()) {
       return true;
     }
     return term.getActiveNanos() >= replanActiveNanos

@@ -206,10 +206,11 @@ public final class WriterController {
         advanceState();
         return new ReportResult.Rejected(RejectionReason.WRONG_POSITION);
       }
-      if (state instanceof WriterState.Cutting && !deadlineStarted) {
-        startDeadline();
-      } else {
+      if (!(state instanceof WriterState.Cutting) || deadlineStarted) {
         failureDetector.recordReport(report);
+      } else if (!current.isResuming()) {
+        // After an adoption a tick does this, because the check reads the whole plan.
+        startDeadline();
       }
       checkpoints.recordReport(report);
       if (current.findOpenPhase() == null || current.areReportsComplete()) {

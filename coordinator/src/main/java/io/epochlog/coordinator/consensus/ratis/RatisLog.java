@@ -140,7 +140,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     snapshotScheduler =
         new SnapshotScheduler(
             loop,
-            runtime.createExecutor("raft-snapshot", 1),
+            runtime.createBackgroundExecutor("raft-snapshot", 1),
             member,
             snapshots,
             stopSignal,
