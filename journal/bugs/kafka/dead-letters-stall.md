@@ -17,6 +17,7 @@
 | A stable transactional id for backups | Repairs the partition only at the next rejected record, and lets a stale reader fence its successor. |
 | Publish nothing behind an open transaction | Should prevent doubling, but one open backup would then stop the rows of every job that shares the topic. |
 | Compare the publisher's own open transaction with the group's offsets, and repeat its marker | Not tried. An abort can be repeated with a backup, but a commit needs a further letter, and the group's marker may be missing too. |
+| Publish nothing while the publisher's own producer id has an open transaction | Built. `initTransactions` has ended the last transaction at its coordinator, so one that a partition still shows lacks its marker. The letters wait, with a warning, and none is doubled or aborted. Finding the owner needs `Read` on the topic; without it the publisher waits for all earlier transactions. That fallback has no test of its own. |
 
 ## A produce quota
 

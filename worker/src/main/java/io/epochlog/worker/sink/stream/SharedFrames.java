@@ -27,7 +27,7 @@ import java.util.function.IntPredicate;
  */
 public final class SharedFrames {
   private static final int MAX_FRAME_BYTES = 1 << 20;
-  private static final int ENTRY_BYTES = 512;
+  private static final long ENTRY_BYTES = 512;
   private static final long MAX_TOTAL_BYTES = 24 << 20;
 
   /** Where a read goes. The priority keeps a tail read from waiting for a historical one. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -294,6 +295,23 @@ public final class TopicAdmin implements AutoCloseable {
     return IntStream.range(0, partitionCount)
         .mapToObj(partition -> new TopicPartition(options.topic(), partition))
         .toList();
+  }
+
+  /** Returns by partition the first offset of the transaction that a producer has open there. */
+  public Map<Integer, Long> fetchTransactionStarts(String transactionalId, int partitionCount) {
+    long producerId =
+        waitForResult(
+                client.describeTransactions(List.of(transactionalId)).description(transactionalId))
+            .producerId();
+    Map<Integer, Long> starts = new TreeMap<>();
+    waitForResult(client.describeProducers(listPartitions(partitionCount)).all())
+        .forEach(
+            (partition, state) ->
+                state.activeProducers().stream()
+                    .filter(producer -> producer.producerId() == producerId)
+                    .flatMapToLong(producer -> producer.currentTransactionStartOffset().stream())
+                    .forEach(offset -> starts.put(partition.partition(), offset)));
+    return starts;
   }
 
   private static <T> T waitForResult(KafkaFuture<T> future) {

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
@@ -12,8 +13,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,13 +47,39 @@ class OmittedMarkerTest {
           letters.movePartition(0, 1);
           abortLetterWithoutLeader(cluster, letters, transactionalId);
 
+          ExpectedFailure.assertFailsWith(
+              "wait for an open transaction",
+              () -> assertThatCode(job::runMonitor).doesNotThrowAnyException());
+          abortHangingTransaction(letters);
           job.runMonitor();
 
-          List<String> values = letters.readRecords().stream().map(ConsumerRecord::value).toList();
-          ExpectedFailure.assertFailsWith(
-              "[\"invalid\", \"invalid\"]", () -> assertThat(values).containsExactly("invalid"));
+          assertThat(letters.readRecords())
+              .extracting(ConsumerRecord::value)
+              .containsExactly("invalid");
         }
       }
+    }
+  }
+
+  /** Does what {@code kafka-transactions.sh abort} does. */
+  private static void abortHangingTransaction(KafkaTopic letters) throws Exception {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", letters.getServers()))) {
+      TopicPartition partition = new TopicPartition(letters.getName(), 0);
+      var state = admin.describeProducers(List.of(partition)).partitionResult(partition).get();
+      var producer =
+          state.activeProducers().stream()
+              .filter(candidate -> candidate.currentTransactionStartOffset().isPresent())
+              .findFirst()
+              .orElseThrow();
+      admin
+          .abortTransaction(
+              new AbortTransactionSpec(
+                  partition,
+                  producer.producerId(),
+                  (short) producer.producerEpoch(),
+                  producer.coordinatorEpoch().orElse(0)))
+          .all()
+          .get();
     }
   }
 

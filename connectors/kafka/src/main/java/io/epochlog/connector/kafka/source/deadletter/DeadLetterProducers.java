@@ -46,8 +46,7 @@ final class DeadLetterProducers {
       KafkaOptions options, String idSuffix, int batchBytes, Map<String, Object> settings)
       throws IOException {
     Map<String, Object> properties = options.client().loadProperties();
-    properties.put(
-        ProducerConfig.TRANSACTIONAL_ID_CONFIG, options.deadLetters().id() + "-" + idSuffix);
+    properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, getTransactionalId(options, idSuffix));
     properties.put(ProducerConfig.ACKS_CONFIG, "all");
     properties.put(
         ProducerConfig.MAX_BLOCK_MS_CONFIG,
@@ -57,6 +56,10 @@ final class DeadLetterProducers {
     properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, MAX_REQUEST_BYTES);
     properties.putAll(settings);
     return new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  static String getTransactionalId(KafkaOptions options, String idSuffix) {
+    return options.deadLetters().id() + "-" + idSuffix;
   }
 
   /** Returns an upper bound of the size of a batch that has only {@code record}. */

@@ -159,6 +159,10 @@ public final class DeadLetterPublisher {
             Map.of());
     try {
       producer.initTransactions();
+      OpenTransactionCheck.checkProducerHasNone(
+          letterTopic,
+          DeadLetterProducers.getTransactionalId(options, options.topic()),
+          options.deadLetters().id());
       Map<Integer, Long> ends = admin.fetchStablePublishedOffsets(pending.size());
       removePublished(pending, ends);
       producer.beginTransaction();
