@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.jdbc.JdbcCatalog;
@@ -101,6 +102,30 @@ class QueryOperationsIT {
     waitForDelivery();
     assertThat(queryRows("card, count, sum", "sums")).containsExactly("(a,0,0)");
     assertThat(queryRows("card, max", "peaks")).containsExactly("(a,5)");
+  }
+
+  @Test
+  void deletesKeyThatFailsTheFilterAtTheVersionOfItsRow() throws Exception {
+    submitJob(
+        formatSink(
+            "latest",
+            "SELECT amount AS version, card AS id FROM log WHERE amount <> 5",
+            "mode: upsert",
+            "version_column: version"));
+    try (EventWriter writer = new EventWriter(cluster)) {
+      for (long[] amounts : new long[][] {{1, 9, 1}, {5, 5, 5}, {3, 3, 7}}) {
+        writer.writeEpoch(
+            IntStream.range(0, amounts.length)
+                .mapToObj(key -> createRow(Operation.INSERT, "c" + key, amounts[key]))
+                .toList());
+        waitForDelivery();
+      }
+      assertThat(queryRows("id, version", "latest")).containsExactly("(c1,9)", "(c2,7)");
+      writer.writeEpoch(List.of(createRow(Operation.DELETE, "c1", null)));
+    }
+    waitForDelivery();
+
+    assertThat(queryRows("id, version", "latest")).containsExactly("(c2,7)");
   }
 
   @Test
