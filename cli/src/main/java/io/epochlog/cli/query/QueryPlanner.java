@@ -2,6 +2,7 @@ package io.epochlog.cli.query;
 
 import static io.epochlog.cli.query.QueryErrors.createError;
 
+import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.QueryPlans;
@@ -41,7 +42,8 @@ public final class QueryPlanner {
    */
   public static QueryPlan planQuery(String sql, Schema logSchema, boolean acceptsRetractions) {
     try {
-      PlainSelect select = SelectParser.parseSelect(sql);
+      PlainSelect select =
+          SelectParser.parseSelect(sql, logSchema.columns().stream().map(Column::name).toList());
       Alias alias = select.getFromItem().getAlias();
       return new QueryPlanner(
               logSchema, alias == null ? SelectParser.TABLE_NAME : Identifiers.parseAlias(alias))

@@ -25,12 +25,11 @@ import net.sf.jsqlparser.statement.select.SetOperationList;
 final class SelectParser {
   static final String TABLE_NAME = "log";
   private static final int MAX_QUERY_LENGTH = 65_536;
-  private static final int MAX_PARENTHESIS_DEPTH = 16;
 
   private SelectParser() {}
 
-  static PlainSelect parseSelect(String sql) {
-    Statement statement = parseStatement(sql);
+  static PlainSelect parseSelect(String sql, List<String> columnNames) {
+    Statement statement = parseStatement(sql, columnNames);
     if (statement instanceof SetOperationList operations) {
       throw createError("%s is not supported", operations.getOperations().getFirst());
     }
@@ -86,14 +85,16 @@ final class SelectParser {
     }
   }
 
-  private static Statement parseStatement(String sql) {
+  private static Statement parseStatement(String sql, List<String> columnNames) {
     if (sql.isBlank() || sql.length() > MAX_QUERY_LENGTH) {
       throw createError(
           "expected 1 to %d characters, but got %d", MAX_QUERY_LENGTH, sql.strip().length());
     }
     try {
-      checkNesting(createParser(sql));
-      List<Statement> statements = createParser(sql).Statements();
+      CCJSqlParser parser =
+          CCJSqlParserUtil.newParser(sql).withDialect(AbstractJSqlParser.Dialect.POSTGRESQL);
+      QueryTokens.prepareTokens(parser, columnNames);
+      List<Statement> statements = parser.Statements();
       if (statements.size() != 1) {
         throw createError("expected one statement, but got %d", statements.size());
       }
@@ -112,23 +113,5 @@ final class SelectParser {
     } catch (TokenMgrException e) {
       throw createError("syntax error: %s", String.valueOf(e.getMessage()));
     }
-  }
-
-  /** The parser's time and stack, and the depth of the plan, grow with the nesting. */
-  private static void checkNesting(CCJSqlParser lexer) {
-    int depth = 0;
-    for (Token token = lexer.getNextToken();
-        token.kind != CCJSqlParserConstants.EOF;
-        token = lexer.getNextToken()) {
-      depth += token.image.equals("(") ? 1 : 0;
-      depth -= token.image.equals(")") ? 1 : 0;
-      if (depth > MAX_PARENTHESIS_DEPTH) {
-        throw createError("parentheses may be nested at most %d deep", MAX_PARENTHESIS_DEPTH);
-      }
-    }
-  }
-
-  private static CCJSqlParser createParser(String sql) {
-    return CCJSqlParserUtil.newParser(sql).withDialect(AbstractJSqlParser.Dialect.POSTGRESQL);
   }
 }

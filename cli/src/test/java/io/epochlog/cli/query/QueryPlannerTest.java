@@ -10,7 +10,11 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +123,41 @@ class QueryPlannerTest {
     QueryPlan expected = planQuery("SELECT card, paidAt, count(*) AS n FROM log GROUP BY 1, 2");
 
     assertThat(planQuery(sql)).isEqualTo(expected.toBuilder().setText(sql).build());
+  }
+
+  @Test
+  void acceptsKeywordsOfOtherDialectsAsNames() {
+    List<String> keywords =
+        Stream.concat(
+                Stream.of("number", "date", "timestamp", "hour", "text", "uuid"),
+                Arrays.stream(CCJSqlParserConstants.tokenImage)
+                    .map(image -> image.replace("\"", "").toLowerCase(Locale.ROOT)))
+            .filter(word -> word.matches("[a-z_]+") && !QueryTokens.RESERVED_WORDS.contains(word))
+            .toList();
+
+    assertThat(keywords)
+        .hasSizeGreaterThan(300)
+        .allSatisfy(
+            keyword -> {
+              Schema schema = new Schema(List.of(new Column(keyword, ColumnType.DATE)), List.of());
+              String sql =
+                  "SELECT @, max(@) FILTER (WHERE @ IS NULL OR NOT @ > DATE '2020-01-01') AS m FROM log WHERE @ NOT BETWEEN @ AND log.@ AND @ IN (@) AND @ = @ GROUP BY @";
+              assertThat(
+                      QueryPlanner.planQuery(sql.replace("@", keyword), schema, false).toBuilder()
+                          .clearText()
+                          .build())
+                  .isEqualTo(
+                      QueryPlanner.planQuery(sql.replace("@", '"' + keyword + '"'), schema, false)
+                          .toBuilder()
+                          .clearText()
+                          .build());
+              assertThat(
+                      planQuery(
+                              "SELECT card AS @, count(*) AS n FROM log GROUP BY @"
+                                  .replace("@", keyword))
+                          .getKeyList())
+                  .containsExactly(keyword);
+            });
   }
 
   @Test
