@@ -40,3 +40,4 @@ With 4,096 vnodes, a second's table of one vnode has so few rows that a query by
 - PostgreSQL compares `real = 0.1` as double precision, but rounds the constants of `real IN (0.1, 0.2)` to `real`. The planner does the same, and the fuzz test checks both.
 - A NaN group made its vnode fall back to single rows. The evaluator normalizes float keys, so the tables now accept that NaN.
 - `SELECT *, amount AS cents` counted as a changed query once a column was added, because planning it again puts the new column before `cents`.
+- A column named `number` was a syntax error, which I found by using the example plug-in. JSqlParser reserves the keywords of all its dialects. Tokens in the position of a name are now marked as identifiers, and a test tries every keyword.

@@ -12,10 +12,22 @@ import net.sf.jsqlparser.parser.Token;
 
 /** Checks and adjusts the tokens of a query before they are parsed. */
 final class QueryTokens {
-  /** The keywords that can stand where a name can. As names they need double quotes. */
+  /** The keywords that need double quotes as names. */
   static final Set<String> RESERVED_WORDS =
       Set.of(
-          "all", "between", "case", "distinct", "false", "from", "not", "null", "select", "true");
+          "all",
+          "and",
+          "as",
+          "between",
+          "case",
+          "distinct",
+          "false",
+          "from",
+          "not",
+          "null",
+          "select",
+          "true",
+          "where");
 
   private static final int MAX_PARENTHESIS_DEPTH = 16;
   private static final Pattern BEFORE_NAME =

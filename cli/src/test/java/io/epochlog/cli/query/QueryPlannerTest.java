@@ -2,6 +2,7 @@ package io.epochlog.cli.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.schema.Column;
@@ -130,34 +131,32 @@ class QueryPlannerTest {
     List<String> keywords =
         Stream.concat(
                 Stream.of("number", "date", "timestamp", "hour", "text", "uuid"),
-                Arrays.stream(CCJSqlParserConstants.tokenImage)
-                    .map(image -> image.replace("\"", "").toLowerCase(Locale.ROOT)))
+                Arrays.stream(CCJSqlParserConstants.class.getFields())
+                    .map(field -> field.getName().replaceFirst("^K_", "").toLowerCase(Locale.ROOT)))
             .filter(word -> word.matches("[a-z_]+") && !QueryTokens.RESERVED_WORDS.contains(word))
             .toList();
 
     assertThat(keywords)
         .hasSizeGreaterThan(300)
-        .allSatisfy(
-            keyword -> {
-              Schema schema = new Schema(List.of(new Column(keyword, ColumnType.DATE)), List.of());
-              String sql =
-                  "SELECT @, max(@) FILTER (WHERE @ IS NULL OR NOT @ > DATE '2020-01-01') AS m FROM log WHERE @ NOT BETWEEN @ AND log.@ AND @ IN (@) AND @ = @ GROUP BY @";
-              assertThat(
-                      QueryPlanner.planQuery(sql.replace("@", keyword), schema, false).toBuilder()
-                          .clearText()
-                          .build())
-                  .isEqualTo(
-                      QueryPlanner.planQuery(sql.replace("@", '"' + keyword + '"'), schema, false)
-                          .toBuilder()
-                          .clearText()
-                          .build());
-              assertThat(
-                      planQuery(
-                              "SELECT card AS @, count(*) AS n FROM log GROUP BY @"
-                                  .replace("@", keyword))
-                          .getKeyList())
-                  .containsExactly(keyword);
-            });
+        .allSatisfy(keyword -> assertDoesNotThrow(() -> assertAcceptsName(keyword), keyword));
+  }
+
+  private static void assertAcceptsName(String keyword) {
+    Schema schema = new Schema(List.of(new Column(keyword, ColumnType.DATE)), List.of());
+    String sql =
+        "SELECT @, max(@) FILTER (WHERE @ IS NULL OR NOT @ > DATE '2020-01-01') AS m FROM log WHERE @ NOT BETWEEN @ AND log.@ AND @ IN (@) AND @ = @ GROUP BY @";
+    assertThat(
+            QueryPlanner.planQuery(sql.replace("@", keyword), schema, false).toBuilder()
+                .clearText()
+                .build())
+        .isEqualTo(
+            QueryPlanner.planQuery(sql.replace("@", '"' + keyword + '"'), schema, false).toBuilder()
+                .clearText()
+                .build());
+    assertThat(
+            planQuery("SELECT card AS @, count(*) AS n FROM log GROUP BY @".replace("@", keyword))
+                .getKeyList())
+        .containsExactly(keyword);
   }
 
   @Test

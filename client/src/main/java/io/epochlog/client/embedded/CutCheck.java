@@ -22,6 +22,7 @@ final class CutCheck {
   private final OpenUpdates openUpdates = new OpenUpdates();
   private final boolean refusesNewRange;
   private boolean hasHashedVnodes = true;
+  private boolean hadUpsertSink;
 
   /**
    * Creates the check of the writer of {@code vnodes}.
@@ -34,6 +35,7 @@ final class CutCheck {
     this.vnodes = vnodes;
     this.requirements = requirements;
     this.allVnodes = allVnodes;
+    hadUpsertSink = requirements.requiresPairedUpdates();
     // The hash within all vnodes is that of VnodeMapper, which the log compares with its record.
     boolean isCheckedByLog = vnodes.equals(allVnodes) && requirements.isKeyMappingKnown();
     refusesNewRange =
@@ -66,6 +68,12 @@ final class CutCheck {
         hasHashedVnodes = hasher.computeVnode(rows, row, allVnodes) == rows.getVnode(row);
       }
     }
+    addUpdates(rows);
+  }
+
+  /** Is {@link #addRows} for a caller that checks the vnodes itself. */
+  void addUpdates(RowBatch rows) {
+    KeyHasher hasher = new KeyHasher(rows.getSchema());
     // Also without an upsert sink, because one may have been added since the last refresh.
     long maxKeyCount =
         requirements.requiresPairedUpdates() ? Long.MAX_VALUE : MAX_OPEN_UPDATE_COUNT;
@@ -77,8 +85,22 @@ final class CutCheck {
     }
   }
 
-  /** Throws if the rows so far must not end a cut. */
-  void checkCut() {
+  /**
+   * Is {@link #checkCut} for a caller that checks its rows. If an upsert sink has existed since the
+   * previous cut, that check has seen it, so an open update is an intended delete.
+   */
+  boolean endUncheckedCut() {
+    boolean isCheckedByCaller = hadUpsertSink;
+    hadUpsertSink = requirements.requiresPairedUpdates();
+    boolean endsWithinUpdate = !openUpdates.isEmpty() && !(isCheckedByCaller && hadUpsertSink);
+    openUpdates.clear();
+    return endsWithinUpdate;
+  }
+
+  /**
+   * Throws if the rows so far must not end a cut, and returns whether they end within an update.
+   */
+  boolean checkCut() {
     if (!hasHashedVnodes && requirements.requiresKeyOrder() && !requirements.recordsKeyMappings()) {
       throw new IllegalStateException(
           FeatureLevel.V0_4.describeRequirement(
@@ -88,6 +110,8 @@ final class CutCheck {
         openUpdates.isEmpty() || !requirements.fetchRequiresPairedUpdates(),
         "the writer of vnodes %s has an UPDATE_BEFORE without a later row of its key, so a cut here would make an upsert sink delete that key; write its UPDATE_AFTER before the cut. To remove a key, also the old key of a key change, restore the last checkpoint and write DELETE instead of UPDATE_BEFORE",
         vnodes);
+    boolean endsWithinUpdate = !openUpdates.isEmpty();
     openUpdates.clear();
+    return endsWithinUpdate;
   }
 }

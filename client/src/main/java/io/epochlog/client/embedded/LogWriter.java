@@ -67,6 +67,7 @@ public final class LogWriter implements AutoCloseable {
   private final VnodeRange vnodes;
   private final WriterOptions options;
   private final CutCheck cutCheck;
+  private long lastOpenUpdateSegment;
   private final RowBatch group;
   private final ExecutorService encoderThread;
   private final Semaphore events = new Semaphore(0);
@@ -204,8 +205,12 @@ public final class LogWriter implements AutoCloseable {
     // The cut must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
-    cutCheck.checkCut();
+    boolean endsWithinUpdate =
+        options.callerChecksRows() ? cutCheck.endUncheckedCut() : cutCheck.checkCut();
     long segmentNumber = writer.endSegment();
+    if (endsWithinUpdate) {
+      lastOpenUpdateSegment = segmentNumber;
+    }
 
     CompletableFuture<Long> staging = new CompletableFuture<>();
     stagingsByCut.put(segmentNumber, staging);
@@ -216,6 +221,7 @@ public final class LogWriter implements AutoCloseable {
                 .setWriter(writer.getWriterId())
                 .setVnodes(VnodeRanges.toMessage(vnodes))
                 .setSegmentNumber(segmentNumber)
+                .setLastOpenUpdateSegment(lastOpenUpdateSegment)
                 .setHasHashedVnodes(!options.callerChecksRows() && cutCheck.hasHashedVnodes())
                 .build()),
         staging);
@@ -306,7 +312,9 @@ public final class LogWriter implements AutoCloseable {
 
   private void observeBatch(RowBatch batch, boolean mayHaveCallerVnodes) {
     try {
-      if (!options.callerChecksRows()) {
+      if (options.callerChecksRows()) {
+        cutCheck.addUpdates(batch);
+      } else {
         cutCheck.addRows(batch, mayHaveCallerVnodes);
       }
       options.batchObserver().accept(batch);

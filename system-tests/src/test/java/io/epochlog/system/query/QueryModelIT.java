@@ -152,7 +152,7 @@ class QueryModelIT {
   }
 
   private List<@Nullable String> retractRow(Operation operation) {
-    int index = liveIndexes.remove(random.nextInt(liveIndexes.size()));
+    int index = liveIndexes.remove(/* index */ random.nextInt(liveIndexes.size()));
     LogRow row = rows.get(index);
     rows.set(index, new LogRow(row.operation(), false, row.values()));
     rows.add(new LogRow(operation, false, row.values()));

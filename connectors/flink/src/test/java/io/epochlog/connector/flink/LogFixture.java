@@ -10,6 +10,7 @@ import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
@@ -134,6 +135,10 @@ final class LogFixture implements AutoCloseable {
 
   String getNextJobName() {
     return "job-" + (jobCount + 1);
+  }
+
+  void changeJob(ChangeJobRequest.Builder change) {
+    admin.changeJob(change.build());
   }
 
   void dropJob(String name) {

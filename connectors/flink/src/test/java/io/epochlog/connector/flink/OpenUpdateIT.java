@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.testing.KeyedTables.Mode;
 import io.epochlog.testing.RandomChangelog.Change;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -147,6 +150,21 @@ class OpenUpdateIT extends ChangelogFixture {
         startJob(createSink(ChangelogFixture::getId).withUpdateTimeout(Duration.ofHours(1)), 1);
 
     assertTablesMatchModel();
+    ChangeJobRequest.Builder change = ChangeJobRequest.newBuilder();
+    change
+        .getAddSinkBuilder()
+        .setJobName(jobName)
+        .setStart(SinkStart.START_AT_RETAINED)
+        .getSinkBuilder()
+        .setSinkId(UUID.randomUUID().toString())
+        .getSpecBuilder()
+        .setName("latest")
+        .getConnectorBuilder()
+        .addOptionsBuilder()
+        .setKey("mode")
+        .addValues("upsert");
+    assertThatThrownBy(() -> fixture.changeJob(change))
+        .hasMessageContaining("ends within an update");
     job.cancel().get();
   }
 

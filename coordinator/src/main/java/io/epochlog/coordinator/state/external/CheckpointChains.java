@@ -36,11 +36,13 @@ public final class CheckpointChains {
   private final SequencedMap<Long, RunRecord> runsById = new LinkedHashMap<>();
 
   private final KeyMappings keyMappings;
+  private final OpenUpdateEpochs openUpdates;
 
   @StateMachineOnly
   public CheckpointChains(ChainsRecord stored) {
     prepared = new ArrayList<>(stored.getPreparedList());
     keyMappings = new KeyMappings(stored.getKeyMappings());
+    openUpdates = new OpenUpdateEpochs(stored.getLastOpenUpdateEpoch());
     stored.getRunsList().forEach(run -> runsById.put(run.getRunId(), run));
   }
 
@@ -50,7 +52,12 @@ public final class CheckpointChains {
         ChainsRecord.newBuilder().addAllPrepared(prepared).addAllRuns(runsById.values());
     KeyMappingRecord mappings = keyMappings.toRecord();
     // Below feature level 0.4 the record has no new field.
+    record.setLastOpenUpdateEpoch(openUpdates.getLastEpoch());
     return (mappings.getSerializedSize() == 0 ? record : record.setKeyMappings(mappings)).build();
+  }
+
+  public OpenUpdateEpochs getOpenUpdates() {
+    return openUpdates;
   }
 
   public KeyMappings getKeyMappings() {

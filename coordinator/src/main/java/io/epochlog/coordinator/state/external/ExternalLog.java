@@ -255,6 +255,7 @@ public final class ExternalLog {
     if (recordsEvidence && checkpoint.getEndsRun()) {
       // A run without stored checkpoints has prepared none.
       checkKeyMapping(checkpoint);
+      recordOpenUpdate(checkpoint, /* isStored= */ false);
     }
 
     boolean mayMoveKeys =
@@ -291,10 +292,18 @@ public final class ExternalLog {
           sender, checkpoint.getId().getEpoch() - 1, log.getSpec().getName());
       checkKeyMapping(checkpoint);
     }
+    recordOpenUpdate(checkpoint, sender.getIsStored());
     if (sender.getDiscardsPending()) {
       chains.discardLocations();
     }
     chains.getKeyMappings().recordPrepared(checkpoint);
+  }
+
+  private void recordOpenUpdate(ExternalCheckpoint checkpoint, boolean isStored) {
+    if (checkpoint.getSegmentsList().stream()
+        .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedCut())) {
+      chains.getOpenUpdates().addEpoch(log, checkpoint.getId().getEpoch(), isStored);
+    }
   }
 
   private void checkKeyMapping(ExternalCheckpoint checkpoint) {

@@ -191,6 +191,7 @@ public final class JobChanges {
   private static void checkRequirements(
       LogState log, ChangeJobRequest request, SinkState current, SinkSpec next) {
     createHistory(log, request).checkUpdatedSink(current, next);
+    log.getChains().getOpenUpdates().checkUpdatedSink(log, current, next);
     // The entry of an earlier release has no command count, and must keep its result.
     if (request.hasCheckedCommandCount()) {
       OrderBarriers.checkUpdate(log, current, next);
@@ -269,6 +270,7 @@ public final class JobChanges {
     StartingPoints.checkNoReplay(log, start, request.getWrittenEpoch());
     createHistory(log, request).checkAddedSink(start, addition.getSink().getSpec());
     OrderBarriers.checkStart(log, start, addition.getSink().getSpec());
+    log.getChains().getOpenUpdates().checkAddedSink(log, start, addition.getSink().getSpec());
     if (addition.getStart() == SinkStart.START_REPLACING_SINK) {
       SinkState replaced = JobCommands.getSink(log, addition.getOtherSinkName());
       SinkRemoval.checkVerified(log, replaced);

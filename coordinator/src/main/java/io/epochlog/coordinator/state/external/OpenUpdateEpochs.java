@@ -1,0 +1,72 @@
+package io.epochlog.coordinator.state.external;
+
+import static io.epochlog.coordinator.state.Refusals.require;
+
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.coordinator.state.sink.StartingPoints;
+import io.epochlog.rpc.KeyOrderChecks;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.TruncationPoints;
+
+/**
+ * Keeps upsert sinks from the epochs that end between an UPDATE_BEFORE and its UPDATE_AFTER. Such a
+ * sink could commit the first half alone, which deletes the key.
+ */
+public final class OpenUpdateEpochs {
+  /** The last such epoch that is prepared or committed, or 0. */
+  private long lastEpoch;
+
+  OpenUpdateEpochs(long lastEpoch) {
+    this.lastEpoch = lastEpoch;
+  }
+
+  long getLastEpoch() {
+    return lastEpoch;
+  }
+
+  /** Refuses an upsert sink that would read such an epoch from {@code start}. */
+  public void checkAddedSink(LogState log, TruncationPoints start, SinkSpec sink) {
+    checkStart(log, start, sink, "pass --from latest");
+  }
+
+  /** A rewind or a failover delivers the retained epochs again, in the new mode. */
+  public void checkUpdatedSink(LogState log, SinkState current, SinkSpec next) {
+    if (!isUpsert(current.getSpec())) {
+      checkStart(
+          log,
+          current.getReleasedPoints(log.getAllVnodes()),
+          next,
+          "replace the sink with sink add --replace");
+    }
+  }
+
+  /** Records such an epoch. It is refused beside an upsert sink, unless its rows are saved. */
+  void addEpoch(LogState log, long epoch, boolean isStored) {
+    for (SinkState sink : log.getSinks()) {
+      require(
+          isStored || !isUpsert(sink.getSpec()),
+          ErrorCode.FAILED_PRECONDITION,
+          "the upsert sink %s was added after a cut of epoch %d ended within an update, and would delete that key; restore the last checkpoint, and write the rows again",
+          sink.getSpec().getName(),
+          epoch);
+    }
+    lastEpoch = Math.max(lastEpoch, epoch);
+  }
+
+  private void checkStart(LogState log, TruncationPoints start, SinkSpec sink, String advice) {
+    boolean isCommitted = lastEpoch <= log.getCommittedEpoch().value();
+    require(
+        !isUpsert(sink) || (isCommitted && !StartingPoints.mayPrecedeRows(log, start, lastEpoch)),
+        ErrorCode.FAILED_PRECONDITION,
+        "epoch %d ends within an update, so the upsert sink %s would delete that key until the next epoch; %s",
+        lastEpoch,
+        sink.getName(),
+        isCommitted ? advice : "repeat the command once the application has committed that epoch");
+  }
+
+  private static boolean isUpsert(SinkSpec sink) {
+    return KeyOrderChecks.hasMode(sink, "upsert");
+  }
+}

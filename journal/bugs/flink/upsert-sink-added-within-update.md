@@ -1,0 +1,23 @@
+# An upsert sink that is added within an update deletes the key
+
+## Problem
+
+Without an `upsert` sink, an external job's epoch may end between an `UPDATE_BEFORE` and its `UPDATE_AFTER`. An `upsert` sink that was added later could commit that epoch alone, as a delete. `AddedUpsertSinkIT` showed the row of an existing table vanish with its other columns. The documented `--from latest` did not help either if the epoch was staged or prepared, and committed after the sink was added.
+
+## Options
+
+Only the last was built.
+
+| Option | Problem |
+|---|---|
+| Always hold an open update | A job of sums would fail at each key change, although it needs no pairs. |
+| Let readers commit only at epochs without an open update | Such an epoch may never come, and a transaction cannot grow without limit. |
+| Record the epochs, and refuse a start before them | The sink cannot read that backlog. |
+
+## Fix
+
+A cut names the last of its segments that ended within an update. It is a number and no flag, because an engine may drop a cut, whose rows the next one then covers. The coordinator records the epoch when it is prepared. A new `upsert` sink must start after it, and a checkpoint that is prepared after the sink was added is refused.
+
+I first passed Flink's `withDeleteOnUpdateTimeout()` to the writer, to exempt intended deletes. But two `UPDATE_BEFORE` records of one key also leave an intended delete. So the writer exempts every Flink cut for which an `upsert` sink has existed since the previous one, because the pairing operator has checked it.
+
+Epochs of clients of release 0.3.0, and those from before the feature level was raised, have no such record. Refusing all of them would refuse a sink on the backlog of every insert-only job, so they are still accepted.
