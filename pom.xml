@@ -34,6 +34,7 @@
     <module>connectors/sqlite</module>
     <module>connectors/digest</module>
     <module>connectors/iceberg</module>
+    <module>local-servers</module>
     <module>test-support</module>
     <module>cli</module>
     <module>connectors/flink</module>
@@ -145,6 +146,11 @@
       <dependency>
         <groupId>io.epochlog</groupId>
         <artifactId>epochlog-iceberg</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-local-servers</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

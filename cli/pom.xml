@@ -40,6 +40,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-local-servers</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
       <artifactId>epochlog-test-support</artifactId>
       <scope>test</scope>
     </dependency>
@@ -81,6 +85,14 @@
     <dependency>
       <groupId>com.github.jsqlparser</groupId>
       <artifactId>jsqlparser</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kafka</groupId>
+      <artifactId>kafka-clients</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.avro</groupId>
+      <artifactId>avro</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -153,6 +165,21 @@
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
         <executions>
+          <execution>
+            <id>copy-broker</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/kafka-broker</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>${project.basedir}/../local-servers/target/kafka-broker</directory>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
           <execution>
             <id>copy-jar</id>
             <phase>package</phase>

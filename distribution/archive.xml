@@ -36,6 +36,10 @@
       <directory>${project.basedir}/../cli/target/lib/sinks</directory>
       <outputDirectory>lib/sinks</outputDirectory>
     </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../cli/target/lib/kafka-broker</directory>
+      <outputDirectory>lib/kafka-broker</outputDirectory>
+    </fileSet>
   </fileSets>
   <files>
     <file>

@@ -23,6 +23,10 @@
       <artifactId>epochlog-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-local-servers</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
       <scope>compile</scope>

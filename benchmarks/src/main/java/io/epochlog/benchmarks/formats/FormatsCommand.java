@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Longs;
+import io.epochlog.cli.bench.AvroRecords;
 import io.epochlog.connector.digest.VnodeDigest;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.KafkaCluster;

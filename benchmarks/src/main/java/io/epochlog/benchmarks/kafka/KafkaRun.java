@@ -7,10 +7,12 @@ import io.epochlog.cli.bench.LoadOptions;
 import io.epochlog.cli.bench.MeterReading;
 import io.epochlog.cli.bench.Phase;
 import io.epochlog.cli.bench.ProcessMeter;
+import io.epochlog.cli.bench.StoreFigures;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.CheckResult;
+import io.epochlog.cli.verify.InputRows;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.testing.KafkaCluster;
 import java.io.IOException;
@@ -109,7 +111,8 @@ final class KafkaRun {
             .formatted(Formats.formatCount(commits.getRowCount())));
     CheckResult check =
         load.isKeyed()
-            ? sink.checkOutput(source.getGenerator(), progress.getSavedRowCounts())
+            ? sink.checkOutput(
+                InputRows.ofGenerator(source.getGenerator()), progress.getSavedRowCounts())
             : progress.checkDigests(source.getGenerator());
     return new BenchReport(
         load.seed,
@@ -122,7 +125,8 @@ final class KafkaRun {
         catchUpSeconds,
         commits.getCatchUpRowCount(),
         progress.summarizeCheckpoints(phaseStartMillis, end.timeMillis()),
-        meter.readPeakMemoryBytes());
+        meter.readPeakMemoryBytes(),
+        StoreFigures.NONE);
   }
 
   private void runPhases(long startMillis) throws IOException {

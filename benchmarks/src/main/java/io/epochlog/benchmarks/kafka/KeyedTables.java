@@ -1,6 +1,7 @@
 package io.epochlog.benchmarks.kafka;
 
 import io.epochlog.cli.bench.BenchSink;
+import io.epochlog.cli.verify.InputRows;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.sql.WriteMode;
@@ -24,7 +25,7 @@ record KeyedTables(
   static KeyedTables createTables(BenchSink sink, RowGenerator generator, int vnodeCount)
       throws SQLException {
     SinkDatabase database = sink.database();
-    sink.createKeyedTable(generator, vnodeCount);
+    sink.createKeyedTable(InputRows.ofGenerator(generator), vnodeCount);
     database.executeSql(
         "CREATE TABLE %s (partition_index integer PRIMARY KEY, next_offset bigint NOT NULL)"
             .formatted(sink.getProgressTable()));

@@ -31,7 +31,8 @@ public record BenchReport(
     @Nullable Double catchUpSeconds,
     long catchUpRowCount,
     Map<Phase, Latencies.Summary> checkpoints,
-    Map<String, Long> peakMemoryBytes) {
+    Map<String, Long> peakMemoryBytes,
+    StoreFigures stores) {
   private static final long MAX_CHECKPOINT_MILLIS = 3000;
   private static final long MAX_SAVE_DELAY_MILLIS = 4000;
 
@@ -105,6 +106,13 @@ public record BenchReport(
         .put("verified_rows", verifiedRowCount);
     ObjectNode cpu = json.putObject("cpu_seconds");
     window.cpuSeconds().forEach((role, seconds) -> cpu.put(role, roundToHundredths(seconds)));
+    json.putPOJO("cpu_ns_per_row", stores.computeNanosPerRow(window));
+    stores.computeNanosPerKey().ifPresent(nanos -> json.put("postgres_ns_per_changed_key", nanos));
+    stores
+        .onlineFreshness()
+        .forEach(
+            (phase, latency) ->
+                json.withObjectProperty("valkey_freshness_ms").putPOJO(phase.getName(), latency));
     return json.putPOJO("peak_memory_bytes", peakMemoryBytes).put("seed", seed).toString();
   }
 
@@ -138,6 +146,21 @@ public record BenchReport(
                 table.addRow(
                     "CPU, " + role,
                     String.format(Locale.ROOT, "%.2f cores", seconds / window.seconds())));
+    stores
+        .computeNanosPerRow(window)
+        .forEach(
+            (name, nanos) ->
+                table.addRow("CPU per row, " + name, Formats.formatCount(nanos) + " ns"));
+    stores
+        .computeNanosPerKey()
+        .ifPresent(
+            nanos ->
+                table.addRow("CPU per changed key, postgres", Formats.formatCount(nanos) + " ns"));
+    stores
+        .onlineFreshness()
+        .forEach(
+            (phase, latency) ->
+                table.addRow("Valkey freshness, " + phase.getName(), formatLatency(latency)));
     peakMemoryBytes.forEach(
         (role, bytes) -> table.addRow("Peak memory, " + role, Formats.formatBytes(bytes)));
     return table.formatRows("");

@@ -4,7 +4,6 @@ import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.verify.CheckResult;
-import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -13,7 +12,9 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -30,12 +31,13 @@ final class BenchRun {
   private static final Duration HEAD_TIMEOUT = Duration.ofSeconds(5);
 
   private static final Duration MIN_DRAIN_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration OFFSET_REPORT_INTERVAL = Duration.ofSeconds(1);
   private static final int DRAIN_TIMEOUT_PER_OUTAGE = 10;
 
   private final LoadOptions load;
   private final LocalCluster cluster;
   private final AdminClient admin;
-  private final GeneratorJob job;
+  private final BenchJob job;
   private final BenchSink sink;
   private final Consumer<String> notices;
   private final ProcessMeter meter;
@@ -44,28 +46,27 @@ final class BenchRun {
   private final NavigableMap<Phase, Long> phaseStartMillis = new TreeMap<>();
   private @Nullable SinkObserver observer;
   private @Nullable Double catchUpSeconds;
+  private long nextOffsetReportMillis;
   private long gateEndMillis = Long.MAX_VALUE;
 
   BenchRun(
       LoadOptions load,
       LocalCluster cluster,
       AdminClient admin,
-      GeneratorJob job,
-      BenchSink sink,
+      BenchJob job,
       Consumer<String> notices) {
     this.load = load;
     this.cluster = cluster;
     this.admin = admin;
     this.job = job;
-    this.sink = sink;
+    this.sink = job.sink();
     this.notices = notices;
     meter = new ProcessMeter(cluster.getNodes().stream().map(BenchRun::describeProcess).toList());
-    commits = new CommitTracker(job.source().getSchedule(), load.vnodeCount);
+    commits = new CommitTracker(job.source().getSchedule(), job.getSplitCount());
     monitor = new JobMonitor(admin, job, this::checkHealth, notices);
   }
 
   BenchReport runBenchmark(long loadStartMillis) throws IOException, SQLException {
-    admin.submitJob(job.request());
     monitor.waitUntilTime("warm-up", loadStartMillis);
     monitor.waitUntil(
         "warm-up",
@@ -74,23 +75,27 @@ final class BenchRun {
         () -> monitor.getSinkStatus().getTruncatedEpoch() > 0);
     MeterReading start;
     MeterReading end;
+    StoreFigures stores;
     try (SinkObserver started =
-        new SinkObserver(sink.database(), sink.getProgressTable(), commits, load.vnodeCount)) {
+        new SinkObserver(
+            sink.database(), sink.getProgressTable(), job.getRows(), commits, load.vnodeCount)) {
       observer = started;
       monitor.waitUntilTime("warm-up", loadStartMillis + load.warmUp.toMillis());
       start = takeAlignedReading("warm-up");
+      StoreFigures storesAtStart = readStores(started);
       monitor.setRecordingSaves(true);
       runPhases(start.timeMillis());
       end =
           load.pauseSource
               ? MeterReading.readAfterLastRow(commits, meter)
               : takeAlignedReading("last epoch");
+      stores = readStores(started).subtractCounters(storesAtStart);
       observer = null;
     }
     // The rows and barriers that were due in the window's last moment count too.
     waitForCheckpointAfter(end.timeMillis());
     monitor.setRecordingSaves(false);
-    return createReport(start, end, drainAndCheck());
+    return createReport(start, end, stores, drainAndCheck());
   }
 
   private void runPhases(long startMillis) throws IOException, SQLException {
@@ -144,7 +149,7 @@ final class BenchRun {
    * barrier, so a window with other edges could count an epoch's rows without its CPU time.
    */
   private MeterReading takeAlignedReading(String activity) {
-    long epoch = admin.getJobStatus(job.getName()).getSinks(0).getTruncatedEpoch();
+    long epoch = admin.getJobStatus(BenchJob.NAME).getSinks(0).getTruncatedEpoch();
     monitor.waitUntil(
         activity,
         STEP_TIMEOUT,
@@ -198,7 +203,10 @@ final class BenchRun {
 
   private void pauseSource() {
     admin.updateJob(
-        UpdateJobRequest.newBuilder().setJobName(job.getName()).setPaused(true).build());
+        UpdateJobRequest.newBuilder().setJobName(BenchJob.NAME).setPaused(true).build());
+    if (job.kafka() != null) {
+      job.kafka().stopProducer();
+    }
     // By then every writer has polled, and so has learned of the pause.
     waitForCheckpointAfter(System.currentTimeMillis() + getCheckpointInterval().toMillis());
     monitor.waitUntil(
@@ -220,10 +228,11 @@ final class BenchRun {
     notices.accept(
         "Checking %s rows against the regenerated input"
             .formatted(Formats.formatCount(monitor.getStatus().getSavedRows())));
-    return sink.checkOutput(job.source().getGenerator(), monitor.fetchSavedRowCounts());
+    return sink.checkOutput(job.getRows(), monitor.fetchSavedRowCounts());
   }
 
-  private BenchReport createReport(MeterReading start, MeterReading end, CheckResult check)
+  private BenchReport createReport(
+      MeterReading start, MeterReading end, StoreFigures stores, CheckResult check)
       throws IOException {
     CheckpointHistory history = monitor.fetchHistory();
     List<String> problems = new ArrayList<>(check.problems());
@@ -244,10 +253,27 @@ final class BenchRun {
         commits.getCatchUpRowCount(),
         history.summarizePhases(
             phaseStartMillis, Math.min(gateEndMillis, end.timeMillis()), getCheckpointInterval()),
-        meter.readPeakMemoryBytes());
+        meter.readPeakMemoryBytes(),
+        stores);
+  }
+
+  private StoreFigures readStores(SinkObserver sinkObserver) throws SQLException {
+    Map<String, Double> cpuSeconds = new LinkedHashMap<>();
+    sinkObserver
+        .readDatabaseCpuSeconds()
+        .ifPresent(seconds -> cpuSeconds.put(StoreFigures.POSTGRES, seconds));
+    long changedKeyCount =
+        load.isKeyed() && sink.type() == BenchSink.Type.POSTGRES
+            ? PostgresMeter.countChangedKeys(sink.database(), sink.table())
+            : 0;
+    return new StoreFigures(cpuSeconds, changedKeyCount, Map.of());
   }
 
   private void checkHealth() {
+    if (job.kafka() != null && System.currentTimeMillis() >= nextOffsetReportMillis) {
+      nextOffsetReportMillis = System.currentTimeMillis() + OFFSET_REPORT_INTERVAL.toMillis();
+      job.kafka().recordSavedOffsets(job.getRows().sumBySplit(monitor.fetchSavedRowCounts()));
+    }
     meter.checkAlive();
     if (observer != null) {
       observer.checkPolling();
@@ -255,7 +281,7 @@ final class BenchRun {
   }
 
   private Duration getCheckpointInterval() {
-    return Duration.ofMillis(job.request().getJob().getCheckpointIntervalMs());
+    return Duration.ofMillis(monitor.getStatus().getSpec().getCheckpointIntervalMs());
   }
 
   private Duration getDrainTimeout() {

@@ -4,11 +4,13 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.DigestChecker;
 import io.epochlog.cli.verify.FeatureTable;
+import io.epochlog.cli.verify.InputRows;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TableChecker;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.PostgresServer;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,9 +18,15 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The sink of one run. Its tables have names of their own, and closing it drops them. */
-public record BenchSink(Type type, WriteMode mode, SinkDatabase database, String table)
+/**
+ * The sink of one run. Its tables have names of their own, and closing it drops them.
+ *
+ * @param server the temporary PostgreSQL server, if the run has its own
+ */
+public record BenchSink(
+    Type type, WriteMode mode, SinkDatabase database, String table, @Nullable PostgresServer server)
     implements AutoCloseable {
   private static final int POSTGRES_LOADER_COUNT = 8;
 
@@ -29,8 +37,13 @@ public record BenchSink(Type type, WriteMode mode, SinkDatabase database, String
     POSTGRES
   }
 
-  BenchSink(Type type, WriteMode mode, SinkDatabase database) {
-    this(type, mode, database, "epochlog_bench_" + UUID.randomUUID().toString().substring(0, 8));
+  BenchSink(Type type, WriteMode mode, SinkDatabase database, @Nullable PostgresServer server) {
+    this(
+        type,
+        mode,
+        database,
+        "epochlog_bench_" + UUID.randomUUID().toString().substring(0, 8),
+        server);
   }
 
   /** Returns the name of the table that each commit updates with the rows. */
@@ -59,7 +72,7 @@ public record BenchSink(Type type, WriteMode mode, SinkDatabase database, String
   }
 
   /** Creates the table of a keyed mode in each shard, with sums of 0 for the shard's keys. */
-  public void createKeyedTable(RowGenerator generator, int vnodeCount) throws SQLException {
+  public void createKeyedTable(InputRows input, int splitCount) throws SQLException {
     boolean isSqlite = type == Type.SQLITE;
     database.executeSql(
         "CREATE TABLE %s (card_token %s PRIMARY KEY, event_count bigint, amount_cents bigint, event_time %s)"
@@ -71,31 +84,35 @@ public record BenchSink(Type type, WriteMode mode, SinkDatabase database, String
         .forEach(
             index -> {
               int shard = index / loaderCount;
-              VnodeRange vnodes = new VnodeRange(0, vnodeCount).getPart(shard, shardCount);
-              loadKeys(generator, shard, vnodes.getPart(index % loaderCount, loaderCount));
+              VnodeRange splits = new VnodeRange(0, splitCount).getPart(shard, shardCount);
+              loadKeys(input, shard, splits.getPart(index % loaderCount, loaderCount));
             });
     database.executeSql(isSqlite ? "PRAGMA journal_mode = WAL" : "VACUUM ANALYZE " + table);
   }
 
-  private void loadKeys(RowGenerator generator, int shard, VnodeRange vnodes) {
+  private void loadKeys(InputRows input, int shard, VnodeRange splits) {
     SinkDatabase shardDatabase =
         new SinkDatabase(
             List.of(database.urls().get(shard)), database.user(), database.passwordVariable());
     try {
-      new FeatureTable(shardDatabase, table, mode, generator).loadKeys(vnodes);
+      new FeatureTable(shardDatabase, table, mode, input).loadKeys(splits);
     } catch (SQLException e) {
       throw new CommandException(
-          "cannot insert the keys of vnodes " + vnodes + ": " + e.getMessage(), e);
+          "cannot insert the keys of splits " + splits + ": " + e.getMessage(), e);
     }
   }
 
   /** Compares the table with the first {@code expectedRowCounts} rows of each vnode. */
-  public CheckResult checkOutput(RowGenerator generator, long[] expectedRowCounts)
-      throws SQLException {
+  public CheckResult checkOutput(InputRows input, long[] expectedRowCounts) throws SQLException {
     if (mode != WriteMode.APPEND) {
-      return new FeatureTable(database, table, mode, generator)
-          .checkKeys(new VnodeRange(0, expectedRowCounts.length), expectedRowCounts);
+      long[] splitRowCounts = input.sumBySplit(expectedRowCounts);
+      return new FeatureTable(database, table, mode, input)
+          .checkKeys(new VnodeRange(0, splitRowCounts.length), splitRowCounts);
     }
+    if (input.partitionCount() > 0) {
+      return DigestChecker.checkPartitions(database, table, input, expectedRowCounts);
+    }
+    RowGenerator generator = input.generator();
     return type == Type.DIGEST
         ? DigestChecker.checkTable(database, table, generator, expectedRowCounts)
         : TableChecker.checkTable(
@@ -104,6 +121,10 @@ public record BenchSink(Type type, WriteMode mode, SinkDatabase database, String
 
   @Override
   public void close() throws SQLException {
+    if (server != null) {
+      server.close();
+      return;
+    }
     database.executeSql("DROP TABLE IF EXISTS " + table);
     database.executeSql("DROP TABLE IF EXISTS " + getProgressTable());
   }

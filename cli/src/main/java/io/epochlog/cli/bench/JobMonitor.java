@@ -4,7 +4,7 @@ import com.google.common.primitives.Longs;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.Polling;
-import io.epochlog.cli.verify.GeneratorJob;
+import io.epochlog.cli.verify.InputRows;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
@@ -27,7 +27,7 @@ final class JobMonitor {
   private static final int HISTORY_FETCH_EPOCHS = 1000;
 
   private final AdminClient admin;
-  private final String jobName;
+  private final InputRows input;
   private final Runnable healthCheck;
   private final Consumer<String> notices;
   private final CheckpointHistory history = new CheckpointHistory();
@@ -38,9 +38,9 @@ final class JobMonitor {
   private boolean backpressured;
   private long lastProgressNanos = startNanos;
 
-  JobMonitor(AdminClient admin, GeneratorJob job, Runnable healthCheck, Consumer<String> notices) {
+  JobMonitor(AdminClient admin, BenchJob job, Runnable healthCheck, Consumer<String> notices) {
     this.admin = admin;
-    this.jobName = job.getName();
+    this.input = job.getRows();
     this.healthCheck = healthCheck;
     this.notices = notices;
     this.saveDelays = new SaveDelays(job.source().getSchedule());
@@ -71,11 +71,11 @@ final class JobMonitor {
   }
 
   long[] fetchSavedRowCounts() {
-    return Longs.toArray(admin.getDetailedJobStatus(jobName).getNextSequencesList());
+    return Longs.toArray(admin.getDetailedJobStatus(BenchJob.NAME).getNextSequencesList());
   }
 
   CheckpointHistory fetchHistory() {
-    history.addCheckpoints(admin.getHistory(jobName, history.getLastTimedEpoch()));
+    history.addCheckpoints(admin.getHistory(BenchJob.NAME, history.getLastTimedEpoch()));
     return history;
   }
 
@@ -122,7 +122,7 @@ final class JobMonitor {
   private void pollStatus(String activity) {
     healthCheck.run();
     long previousEpoch = status.getCommittedEpoch();
-    status = admin.getJobStatus(jobName);
+    status = admin.getJobStatus(BenchJob.NAME);
     backpressured |= recordingSaves && status.getBackpressured();
     if (recordingSaves && status.getCommittedEpoch() != previousEpoch) {
       recordSaves();
@@ -138,8 +138,10 @@ final class JobMonitor {
   }
 
   private void recordSaves() {
-    status = admin.getDetailedJobStatus(jobName);
-    saveDelays.recordCheckpoint(status.getCommittedEpoch(), status.getNextSequencesList());
+    status = admin.getDetailedJobStatus(BenchJob.NAME);
+    saveDelays.recordCheckpoint(
+        status.getCommittedEpoch(),
+        Longs.asList(input.sumBySplit(Longs.toArray(status.getNextSequencesList()))));
   }
 
   private String describeStatus() {

@@ -1,6 +1,10 @@
 package io.epochlog.cli.bench;
 
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.generator.GeneratorSource;
+import io.epochlog.connector.generator.GeneratorSourceFactory;
 import io.epochlog.connector.generator.KeyDistribution;
 import io.epochlog.connector.generator.RowShape;
 import io.epochlog.connector.sql.WriteMode;
@@ -23,13 +27,15 @@ public final class LoadOptions {
   @Option(
       names = "--actors",
       paramLabel = "N",
-      description = "Writers, and readers (default: 400).")
+      description = "Writers, and readers (default: 400, or 40 with Kafka input).")
   public int actorCount = 400;
 
   @Option(
       names = "--rate",
       paramLabel = "N|max",
-      description = "Rows offered per second, whether or not they are taken (default: 2000000).")
+      description =
+          "Rows offered per second, whether or not they are taken (default: 2000000, or"
+              + " 200000 with Kafka input).")
   String rate = "2000000";
 
   @Option(names = "--warm-up", paramLabel = "TIME", description = "Unmeasured load (default: 15s).")
@@ -167,11 +173,27 @@ public final class LoadOptions {
     return options;
   }
 
+  /** Returns a local source of {@link #createGeneratorOptions}, with {@code splitCount} splits. */
+  public GeneratorSource createSource(long startTimeMillis, int splitCount) {
+    ConnectorOptions options = ConnectorOptions.create("generator", Path.of(""));
+    for (Map.Entry<String, String> option : createGeneratorOptions(startTimeMillis).entrySet()) {
+      options = options.withOption(option.getKey(), option.getValue());
+    }
+    GeneratorSourceFactory factory = new GeneratorSourceFactory();
+    try {
+      return factory.createSource(
+          options, factory.getDefaultSchema(options).orElseThrow(), splitCount);
+    } catch (InvalidOptionException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
   private RowShape getShape() {
     return Objects.requireNonNullElse(shape, isKeyed() ? RowShape.FEATURE : RowShape.CARD_EVENT);
   }
 
-  private long parseRate() {
+  /** Returns the rows per second of a paced load. */
+  public long parseRate() {
     String problem = "--rate: expected a positive number or max, got " + rate;
     try {
       long rowsPerSecond = Quantities.parseLong(rate);

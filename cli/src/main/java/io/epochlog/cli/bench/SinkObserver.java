@@ -1,6 +1,7 @@
 package io.epochlog.cli.bench;
 
 import io.epochlog.cli.common.CommandException;
+import io.epochlog.cli.verify.InputRows;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.Statements;
@@ -8,6 +9,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -23,24 +25,40 @@ final class SinkObserver implements AutoCloseable {
   private final List<Connection> connections = new ArrayList<>();
   private final ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor();
   private final String progressTable;
+  private final InputRows input;
+  private final PostgresMeter databaseMeter = new PostgresMeter();
   private final CommitTracker commits;
   private final long[] rowCounts;
   private final long[] shardRowCounts;
   private final Future<?> polling;
 
   /** Starts to poll. The table must exist in every shard. */
-  SinkObserver(SinkDatabase database, String progressTable, CommitTracker commits, int vnodeCount)
+  SinkObserver(
+      SinkDatabase database,
+      String progressTable,
+      InputRows input,
+      CommitTracker commits,
+      int vnodeCount)
       throws SQLException {
     this.progressTable = progressTable;
+    this.input = input;
     this.commits = commits;
     this.rowCounts = new long[vnodeCount];
     this.shardRowCounts = new long[database.urls().size()];
     for (String url : database.urls()) {
       connections.add(database.openConnection(url));
+      if (!database.isSqlite()) {
+        databaseMeter.addServer(connections.getLast());
+      }
     }
     polling =
         executor.scheduleWithFixedDelay(
             this::pollShards, 0, POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the CPU time of the sink's local PostgreSQL servers, without that of this polling. */
+  OptionalDouble readDatabaseCpuSeconds() {
+    return databaseMeter.readCpuSeconds();
   }
 
   /** Throws if polling has failed. */
@@ -76,6 +94,6 @@ final class SinkObserver implements AutoCloseable {
     } catch (SQLException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }
-    commits.recordCommits(System.currentTimeMillis(), rowCounts);
+    commits.recordCommits(System.currentTimeMillis(), input.sumBySplit(rowCounts));
   }
 }

@@ -2,6 +2,8 @@ package io.epochlog.cli.bench;
 
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.testing.PostgresServer;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,8 +21,10 @@ public final class SinkOptions {
 
   @Option(
       names = "--sink",
-      paramLabel = "digest|sqlite|URL",
-      description = "digest (default), sqlite, or a PostgreSQL JDBC URL; repeat a URL for shards.")
+      paramLabel = "digest|sqlite|postgres|URL",
+      description =
+          "digest (default), sqlite, postgres (a temporary server; default with --features), or a"
+              + " PostgreSQL JDBC URL; repeat a URL for shards.")
   List<String> sinks = List.of();
 
   @Option(names = "--sink-user", paramLabel = "NAME", description = "The PostgreSQL user.")
@@ -33,30 +37,48 @@ public final class SinkOptions {
   @Nullable String passwordVariable;
 
   /** Returns the sink of {@code load}, whose SQLite files go into {@code directory}. */
-  public BenchSink createSink(LoadOptions load, Path directory) throws SQLException {
+  public BenchSink createSink(LoadOptions load, Path directory) throws IOException, SQLException {
+    if (sinks.equals(List.of("postgres"))) {
+      PostgresServer server = startPostgres(directory);
+      SinkDatabase database = new SinkDatabase(List.of(server.getUrl()), PostgresServer.USER, null);
+      return new BenchSink(BenchSink.Type.POSTGRES, load.mode, database, server);
+    }
     if (sinks.isEmpty() || sinks.equals(List.of("digest"))) {
       if (load.isKeyed()) {
         throw new CommandException(
-            "--mode increment and --mode upsert need --sink sqlite or --sink URL");
+            "--mode increment and --mode upsert need --sink sqlite or --sink URL or --sink postgres");
       }
       Path[] files =
           IntStream.range(0, Math.min(DIGEST_SHARD_COUNT, load.actorCount))
               .mapToObj(shard -> directory.resolve("digests-" + shard + ".db"))
               .toArray(Path[]::new);
-      return new BenchSink(BenchSink.Type.DIGEST, load.mode, SinkDatabase.createSqlite(files));
+      return new BenchSink(
+          BenchSink.Type.DIGEST, load.mode, SinkDatabase.createSqlite(files), null);
     }
     if (sinks.equals(List.of("sqlite"))) {
       return new BenchSink(
           BenchSink.Type.SQLITE,
           load.mode,
-          SinkDatabase.createSqlite(directory.resolve("sink.db")));
+          SinkDatabase.createSqlite(directory.resolve("sink.db")),
+          null);
     }
     if (!sinks.stream().allMatch(url -> url.startsWith("jdbc:postgresql:"))) {
       throw new CommandException(
-          "--sink: expected digest or sqlite, or jdbc:postgresql://HOST:PORT/DATABASE");
+          "--sink: expected digest or sqlite, postgres, or jdbc:postgresql://HOST:PORT/DATABASE");
     }
     SinkDatabase database = new SinkDatabase(sinks, user, passwordVariable);
     database.executeSql("SELECT 1");
-    return new BenchSink(BenchSink.Type.POSTGRES, load.mode, database);
+    return new BenchSink(BenchSink.Type.POSTGRES, load.mode, database, null);
+  }
+
+  /** The server's directory is beside the run's, to which its user may have no access. */
+  private static PostgresServer startPostgres(Path runDirectory) throws IOException {
+    try {
+      return PostgresServer.startNew(
+          runDirectory.resolve("..").normalize(), "shared_buffers = 4GB", "max_wal_size = 4GB");
+    } catch (IllegalStateException e) {
+      throw new CommandException(
+          e.getMessage() + " Or pass --sink with a JDBC URL, sqlite or digest.", e);
+    }
   }
 }

@@ -5,7 +5,7 @@ import io.epochlog.connector.digest.DigestTable;
 import io.epochlog.connector.digest.VnodeDigest;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.KeyHasher;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Compares the digests of a {@code digest} sink with those of regenerated rows. */
@@ -93,20 +92,56 @@ public final class DigestChecker {
 
   private static VnodeDigest computeDigest(RowGenerator generator, int vnode, long rowCount) {
     DigestAccumulator accumulator = new DigestAccumulator(new VnodeRange(vnode, vnode + 1));
-    generateBatches(generator, vnode, rowCount, accumulator::addRows);
+    InputRows.ofGenerator(generator).generateBatches(vnode, rowCount, accumulator::addRows);
     return accumulator.takeDigest(vnode);
   }
 
-  /** Passes the first {@code rowCount} rows of {@code vnode} to {@code consumer}, in order. */
-  static void generateBatches(
-      RowGenerator generator, int vnode, long rowCount, Consumer<RowBatch> consumer) {
-    RowBatch rows = new RowBatch(generator.getSchema());
-    int batchRowCount = chooseBatchRowCount(generator);
-    for (long sequence = 0; sequence < rowCount; sequence += batchRowCount) {
-      rows.clear();
-      generator.appendRows(
-          rows, vnode, sequence, (int) Math.min(batchRowCount, rowCount - sequence));
-      consumer.accept(rows);
-    }
+  /** Checks the digests of a job that reads {@code input} from Kafka, by vnode of the log. */
+  public static CheckResult checkPartitions(
+      SinkDatabase database, String table, InputRows input, long[] expectedRowCounts)
+      throws SQLException {
+    Map<Integer, VnodeDigest> digests = readDigests(database, table);
+    int partitionCount = input.partitionCount();
+    long[] offsets = input.sumBySplit(expectedRowCounts);
+    VnodeRange allVnodes = new VnodeRange(0, expectedRowCounts.length);
+    List<String> problems =
+        IntStream.range(0, partitionCount)
+            .parallel()
+            .flatMap(
+                partition -> {
+                  VnodeRange vnodes = allVnodes.getPart(partition, partitionCount);
+                  DigestAccumulator expected =
+                      hashPartition(input, partition, offsets[partition], vnodes);
+                  return IntStream.range(vnodes.start(), vnodes.end())
+                      .filter(
+                          vnode ->
+                              !expected
+                                  .takeDigest(vnode)
+                                  .equals(digests.getOrDefault(vnode, VnodeDigest.EMPTY)));
+                })
+            .mapToObj(vnode -> "vnode " + vnode + ": the row count or the digest differs")
+            .toList();
+    return new CheckResult(
+        digests.values().stream().mapToLong(VnodeDigest::rowCount).sum(), problems);
+  }
+
+  /** Assigns vnodes and sequences as the partition's writer does. */
+  private static DigestAccumulator hashPartition(
+      InputRows input, int partition, long rowCount, VnodeRange vnodes) {
+    DigestAccumulator accumulator = new DigestAccumulator(vnodes);
+    KeyHasher hasher = new KeyHasher(input.generator().getSchema());
+    long[] nextSequences = new long[vnodes.getSize()];
+    input.generateBatches(
+        partition,
+        rowCount,
+        rows -> {
+          for (int row = 0; row < rows.getRowCount(); row++) {
+            int vnode = hasher.computeVnode(rows, row, vnodes);
+            rows.getVnodes()[row] = vnode;
+            rows.getSequences()[row] = nextSequences[vnode - vnodes.start()]++;
+          }
+          accumulator.addRows(rows);
+        });
+    return accumulator;
   }
 }

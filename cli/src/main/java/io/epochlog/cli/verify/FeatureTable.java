@@ -1,7 +1,6 @@
 package io.epochlog.cli.verify;
 
 import io.epochlog.cli.common.CommandException;
-import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.ColumnVector;
@@ -25,14 +24,19 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The table of an {@code increment} or {@code upsert} sink of the generator's feature rows. */
-public record FeatureTable(
-    SinkDatabase database, String name, WriteMode mode, RowGenerator generator) {
+/** A table with the event count, the summed amount and the last event time of each card. */
+public record FeatureTable(SinkDatabase database, String name, WriteMode mode, InputRows input) {
+  /** The table's columns. */
+  public static final List<String> COLUMNS =
+      List.of("card_token", "event_count", "amount_cents", "event_time");
+
+  /** The sink query that computes the table from whole card events. */
+  public static final String QUERY =
+      "SELECT card_token, count(*) AS event_count, sum(amount_cents) AS amount_cents,"
+          + " last(event_time) AS event_time FROM log GROUP BY card_token";
+
   private static final int BUCKET_COUNT = 4096;
   private static final int TOKEN_COLUMN = 0;
-  private static final int COUNT_COLUMN = 1;
-  private static final int AMOUNT_COLUMN = 2;
-  private static final int TIME_COLUMN = 3;
 
   private record Features(long eventCount, long amountCents, long eventMicros) {
     Features addLater(Features later) {
@@ -61,16 +65,16 @@ public record FeatureTable(
 
   /** Refuses another shape of rows. */
   public FeatureTable {
-    if (!generator.getSchema().columns().stream()
-        .map(Column::name)
-        .toList()
-        .equals(List.of("card_token", "event_count", "amount_cents", "event_time"))) {
-      throw new CommandException("expected a generator with the option shape: feature");
+    List<String> columns =
+        input.generator().getSchema().columns().stream().map(Column::name).toList();
+    if (!columns.containsAll(List.of("card_token", "amount_cents", "event_time"))) {
+      throw new CommandException(
+          "expected a generator with the option shape: feature or card_event");
     }
   }
 
-  /** Inserts each missing key of {@code vnodes} with sums of 0, into the only shard. */
-  public long loadKeys(VnodeRange vnodes) throws SQLException {
+  /** Inserts each missing key of {@code splits} with sums of 0, into the only shard. */
+  public long loadKeys(VnodeRange splits) throws SQLException {
     long keyCount = 0;
     try (Connection connection = database.openOnlyShard();
         PreparedStatement insert =
@@ -81,11 +85,9 @@ public record FeatureTable(
                         database.isSqlite()
                             ? "value, 0, 0 FROM json_each(?)"
                             : "value::uuid, 0, 0 FROM json_array_elements_text(?::json)"))) {
-      RowBatch rows = new RowBatch(generator.getSchema());
       connection.setAutoCommit(false);
-      for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
-        rows.clear();
-        generator.appendKeys(rows, vnode);
+      for (int split = splits.start(); split < splits.end(); split++) {
+        RowBatch rows = input.generateKeys(split);
         insert.setString(
             1,
             JsonMapper.shared()
@@ -101,16 +103,16 @@ public record FeatureTable(
   }
 
   /**
-   * Compares every key that has an event with the first {@code rowCounts} rows of {@code vnodes}.
+   * Compares every key that has an event with the first {@code rowCounts} rows of {@code splits}.
    */
-  public CheckResult checkKeys(VnodeRange vnodes, long[] rowCounts) throws SQLException {
+  public CheckResult checkKeys(VnodeRange splits, long[] rowCounts) throws SQLException {
     Checksums differences = new Checksums(new AtomicLongArray(BUCKET_COUNT));
     long expectedKeyCount =
-        IntStream.range(vnodes.start(), vnodes.end())
+        IntStream.range(splits.start(), splits.end())
             .parallel()
             .mapToLong(
-                vnode -> {
-                  Map<UUID, Features> expected = computeFeatures(vnode, rowCounts[vnode]);
+                split -> {
+                  Map<UUID, Features> expected = computeFeatures(split, rowCounts[split]);
                   expected.forEach((key, features) -> differences.addKey(key, features, 1));
                   return expected.size();
                 })
@@ -124,7 +126,7 @@ public record FeatureTable(
             .filter(bucket -> differences.sums().get(bucket) != 0)
             .count();
     return new CheckResult(
-        Arrays.stream(rowCounts, vnodes.start(), vnodes.end()).sum(),
+        Arrays.stream(rowCounts, splits.start(), splits.end()).sum(),
         wrongBucketCount == 0 && keyCount == expectedKeyCount
             ? List.of()
             : List.of(
@@ -166,20 +168,23 @@ public record FeatureTable(
             : row.getObject(4, OffsetDateTime.class).toInstant());
   }
 
-  private Map<UUID, Features> computeFeatures(int vnode, long rowCount) {
+  private Map<UUID, Features> computeFeatures(int split, long rowCount) {
     Map<UUID, Features> features = new HashMap<>();
-    DigestChecker.generateBatches(
-        generator,
-        vnode,
+    List<String> columns =
+        input.generator().getSchema().columns().stream().map(Column::name).toList();
+    int amountColumn = columns.indexOf("amount_cents");
+    int timeColumn = columns.indexOf("event_time");
+    input.generateBatches(
+        split,
         rowCount,
         rows -> {
           for (int row = 0; row < rows.getRowCount(); row++) {
             features.merge(
                 getKey(rows, row),
                 new Features(
-                    rows.getColumn(COUNT_COLUMN).getLongVector(0)[row],
-                    rows.getColumn(AMOUNT_COLUMN).getLongVector(0)[row],
-                    rows.getColumn(TIME_COLUMN).getLongVector(0)[row]),
+                    1,
+                    rows.getColumn(amountColumn).getLongVector(0)[row],
+                    rows.getColumn(timeColumn).getLongVector(0)[row]),
                 (earlier, later) -> mode == WriteMode.INCREMENT ? earlier.addLater(later) : later);
           }
         });

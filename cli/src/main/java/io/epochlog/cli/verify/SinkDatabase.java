@@ -102,7 +102,8 @@ public record SinkDatabase(
     return outage;
   }
 
-  boolean isSqlite() {
+  /** Returns whether the shards are SQLite files. */
+  public boolean isSqlite() {
     return urls.getFirst().startsWith(SQLITE_PREFIX);
   }
 }

@@ -42,9 +42,21 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Starts the nodes, and waits until they are ready. */
   public LocalCluster startCluster(LocalClusterOptions options) throws IOException {
-    LocalCluster started = LocalCluster.start(directory.resolve("cluster"), options);
+    LocalCluster started = LocalCluster.start(getClusterDirectory(), options);
     cluster = started;
     return started;
+  }
+
+  /** Returns the directory of the nodes. */
+  public Path getClusterDirectory() {
+    return directory.resolve("cluster");
+  }
+
+  /** Takes ownership of the nodes that another program has started in the cluster directory. */
+  public LocalCluster openCluster() throws IOException {
+    LocalCluster opened = LocalCluster.open(getClusterDirectory());
+    cluster = opened;
+    return opened;
   }
 
   /** Records that the logs are not needed. */
@@ -77,8 +89,8 @@ public final class TemporaryCluster implements AutoCloseable {
               node.getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
         }
       }
-      if (keepLogs && Files.exists(directory.resolve("cluster"))) {
-        notices.accept("The nodes' logs are in " + directory.resolve("cluster"));
+      if (keepLogs && Files.exists(getClusterDirectory())) {
+        notices.accept("The nodes' logs are in " + getClusterDirectory());
       } else {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
       }

@@ -165,7 +165,10 @@ public final class VerifyCommand {
         throws SQLException {
       FeatureTable features =
           new FeatureTable(
-              database, table, isUpsert ? WriteMode.UPSERT : WriteMode.INCREMENT, generator);
+              database,
+              table,
+              isUpsert ? WriteMode.UPSERT : WriteMode.INCREMENT,
+              InputRows.ofGenerator(generator));
       if (loadsKeys) {
         printNotice("Inserted " + features.loadKeys(vnodes) + " keys.");
         return new CheckResult(0, List.of());

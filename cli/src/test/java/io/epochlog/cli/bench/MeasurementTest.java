@@ -121,7 +121,8 @@ class MeasurementTest {
         null,
         0,
         Map.of(Phase.HEALTHY, new Latencies.Summary(1, 2, checkpointMillis)),
-        Map.of());
+        Map.of(),
+        StoreFigures.NONE);
   }
 
   private long[] countDueRows(long... timesMillis) {

@@ -66,13 +66,16 @@ class FeatureTableTest {
                 .withOption("shape", "feature")
                 .withOption("distribution", distribution));
     return new FeatureTable(
-        database, "features", WriteMode.INCREMENT, new RowGenerator(options, 4096));
+        database,
+        "features",
+        WriteMode.INCREMENT,
+        InputRows.ofGenerator(new RowGenerator(options, 4096)));
   }
 
   private static void applyRows(FeatureTable table) throws SQLException {
-    RowBatch rows = new RowBatch(table.generator().getSchema());
-    table.generator().appendRows(rows, 0, 0, (int) ROW_COUNTS[0]);
-    table.generator().appendRows(rows, 1, 0, (int) ROW_COUNTS[1]);
+    RowBatch rows = new RowBatch(table.input().generator().getSchema());
+    table.input().generator().appendRows(rows, 0, 0, (int) ROW_COUNTS[0]);
+    table.input().generator().appendRows(rows, 1, 0, (int) ROW_COUNTS[1]);
     String values =
         IntStream.range(0, rows.getRowCount())
             .mapToObj(

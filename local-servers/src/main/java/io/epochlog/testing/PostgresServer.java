@@ -40,9 +40,9 @@ public final class PostgresServer implements AutoCloseable {
   private final Map<String, String> environment = new HashMap<>();
   private final Thread shutdownHook = new Thread(this::deleteServer);
 
-  private PostgresServer(int port) throws IOException {
-    this.port = port;
-    directory = Files.createTempDirectory("epochlog-postgres");
+  private PostgresServer(Path parentDirectory) throws IOException {
+    port = LocalPorts.findFreeRange(1);
+    directory = Files.createTempDirectory(parentDirectory, "epochlog-postgres");
     dataDirectory = directory.resolve("data");
     if (IS_ROOT) {
       Files.setOwner(
@@ -53,7 +53,13 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Creates and starts a server. Each of {@code settings} is a line of postgresql.conf. */
   public static PostgresServer startNew(String... settings) throws IOException {
-    PostgresServer server = new PostgresServer(LocalPorts.findFreeRange(1));
+    return startNew(Path.of(System.getProperty("java.io.tmpdir")), settings);
+  }
+
+  /** Creates and starts a server in a new directory within {@code parentDirectory}. */
+  public static PostgresServer startNew(Path parentDirectory, String... settings)
+      throws IOException {
+    PostgresServer server = new PostgresServer(parentDirectory);
     Runtime.getRuntime().addShutdownHook(server.shutdownHook);
     server.initializeData(settings);
     server.start();
@@ -147,7 +153,7 @@ public final class PostgresServer implements AutoCloseable {
 
   /** Starts an asynchronous streaming standby of the running server. */
   public PostgresServer startStandby() throws IOException {
-    PostgresServer standby = new PostgresServer(LocalPorts.findFreeRange(1));
+    PostgresServer standby = new PostgresServer(directory.resolve("..").normalize());
     Runtime.getRuntime().addShutdownHook(standby.shutdownHook);
     Files.move(createBackup(), standby.dataDirectory);
     Files.write(

@@ -1,14 +1,17 @@
 package io.epochlog.testing;
 
 import static java.util.Objects.requireNonNull;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.rpc.config.LocalPorts;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,8 +27,8 @@ import java.util.stream.IntStream;
 
 /**
  * Real Kafka brokers in KRaft mode, each a process on free loopback ports and also a controller.
- * They run on this JVM's class path, which must have {@code org.apache.kafka:kafka_2.13}. Closing
- * the cluster, or ending the JVM, kills them and deletes their data.
+ * They run on this JVM's class path, which in a test must have {@code org.apache.kafka:kafka_2.13}.
+ * Closing the cluster, or ending the JVM, kills them and deletes their data.
  */
 public final class KafkaCluster implements AutoCloseable {
   /** The listener without TLS or authentication, which every cluster has. */
@@ -143,9 +146,15 @@ public final class KafkaCluster implements AutoCloseable {
   private void waitForBroker(int broker) throws IOException {
     String name = getBrokerName(broker);
     ProcessHandle process = getBrokerProcess(broker);
-    await(name)
-        .atMost(START_TIMEOUT)
-        .until(() -> !process.isAlive() || readLog(name).contains("Kafka Server started"));
+    long startNanos = System.nanoTime();
+    while (process.isAlive() && !readLog(name).contains("Kafka Server started")) {
+      if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+        throw new IOException(
+            "%s did not start within %d s: %s"
+                .formatted(name, START_TIMEOUT.toSeconds(), readLog(name)));
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+    }
     if (!process.isAlive()) {
       throw new IOException(name + " exited at start: " + readLog(name));
     }
@@ -191,8 +200,8 @@ public final class KafkaCluster implements AutoCloseable {
             "-Xlog:disable",
             "-Djava.io.tmpdir=" + directory,
             "-Dlogback.configurationFile=" + directory.resolve("logback.xml")));
+    command.addAll(List.of("-cp", getClassPath()));
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
     command.addAll(mainCommand);
     Process process =
         new ProcessBuilder(command)
@@ -233,6 +242,13 @@ public final class KafkaCluster implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** An installation has the broker's JAR files in a directory beside this class's JAR file. */
+  private static String getClassPath() {
+    URL jar = KafkaCluster.class.getProtectionDomain().getCodeSource().getLocation();
+    Path brokerJars = Path.of(URI.create(jar.toString())).resolveSibling("kafka-broker/*");
+    return System.getProperty("java.class.path") + File.pathSeparator + brokerJars;
   }
 
   private static void killProcess(ProcessHandle process) {

@@ -1,4 +1,4 @@
-package io.epochlog.benchmarks.formats;
+package io.epochlog.cli.bench;
 
 import static java.util.stream.Collectors.joining;
 
@@ -14,10 +14,11 @@ import org.apache.avro.io.BinaryEncoder;
 import org.apache.avro.io.EncoderFactory;
 
 /** Encodes flat rows as a producer's usual Avro: nullable fields, and UUIDs as strings. */
-final class AvroRecords {
+public final class AvroRecords {
   private AvroRecords() {}
 
-  static String formatSchema(Schema schema) {
+  /** Returns the Avro schema of the records, as JSON. */
+  public static String formatSchema(Schema schema) {
     return schema.columns().stream()
         .map(
             column ->
@@ -26,7 +27,8 @@ final class AvroRecords {
         .collect(joining(",", "{\"type\":\"record\",\"name\":\"Event\",\"fields\":[", "]}"));
   }
 
-  static byte[] encodeRecord(List<Object> values) {
+  /** Encodes one value for each column. None may be null. */
+  public static byte[] encodeRecord(List<Object> values) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     BinaryEncoder encoder = EncoderFactory.get().directBinaryEncoder(bytes, null);
     try {

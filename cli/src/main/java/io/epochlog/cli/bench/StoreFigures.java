@@ -1,0 +1,45 @@
+package io.epochlog.cli.bench;
+
+import com.google.common.collect.Maps;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What a run measures in the sinks' stores.
+ *
+ * @param cpuSeconds by store, for those that run on this machine
+ * @param changedKeyCount the rows that PostgreSQL inserted or updated in a keyed table
+ */
+public record StoreFigures(
+    Map<String, Double> cpuSeconds,
+    long changedKeyCount,
+    Map<Phase, Latencies.Summary> onlineFreshness) {
+  /** The figures of a run that measures no store. */
+  public static final StoreFigures NONE = new StoreFigures(Map.of(), 0, Map.of());
+
+  /** PostgreSQL's key in {@link #cpuSeconds}. */
+  public static final String POSTGRES = "postgres";
+
+  /** Returns these figures with the counters' growth since {@code earlier}. */
+  public StoreFigures subtractCounters(StoreFigures earlier) {
+    Map<String, Double> seconds = new LinkedHashMap<>(cpuSeconds);
+    earlier.cpuSeconds.forEach((store, initial) -> seconds.merge(store, -initial, Double::sum));
+    return new StoreFigures(seconds, changedKeyCount - earlier.changedKeyCount, onlineFreshness);
+  }
+
+  /** Returns the CPU time for each row of the product, of each store, and in total. */
+  Map<String, Long> computeNanosPerRow(BenchReport.Window window) {
+    Map<String, Double> seconds = new LinkedHashMap<>();
+    seconds.put("product", window.cpuSeconds().values().stream().reduce(0.0, Double::sum));
+    seconds.putAll(cpuSeconds);
+    seconds.put("total", seconds.values().stream().reduce(0.0, Double::sum));
+    return Maps.transformValues(seconds, value -> Math.round(value * 1e9 / window.rowCount()));
+  }
+
+  Optional<Long> computeNanosPerKey() {
+    return Optional.ofNullable(cpuSeconds.get(POSTGRES))
+        .filter(_ -> changedKeyCount > 0)
+        .map(seconds -> Math.round(seconds * 1e9 / changedKeyCount));
+  }
+}
