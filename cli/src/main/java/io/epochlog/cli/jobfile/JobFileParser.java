@@ -41,6 +41,8 @@ public final class JobFileParser {
   public SubmitJobRequest parseJobFile(Path file) {
     YamlValue root = YamlValue.readFile(file);
     JobSpec.Builder job = parseSettings(root);
+    EncryptionEntry.parseEncryption(root, job.build(), connectors.getFeatureLevel())
+        .ifPresent(job::setEncryption);
     if (SourceEntry.isExternal(root)) {
       job.setSchema(Schemas.toMessage(SchemaParser.parseSchema(root.getField("schema"))));
       return createRequest(
@@ -120,6 +122,7 @@ public final class JobFileParser {
         "backlog_cap",
         "retention",
         "historical_read_limit",
+        EncryptionEntry.KEY,
         "schema",
         "source",
         "sinks");

@@ -69,6 +69,7 @@ public final class JobUpdateParser {
 
   private ParsedUpdate compareJob() {
     compareSettings();
+    compareEncryption();
 
     if (SourceEntry.isExternal(root)) {
       compareSchema(SchemaParser.parseSchema(root.getField("schema")));
@@ -135,6 +136,23 @@ public final class JobUpdateParser {
           spec -> Retention.getDuration(spec).toMillis(),
           JobUpdateParser::formatMillis,
           settings::setRetentionMs);
+    }
+  }
+
+  private void compareEncryption() {
+    JobSpec current = stored.getSpec();
+    EncryptionEntry.parseEncryption(root, current, connectors.getFeatureLevel())
+        .ifPresent(job::setEncryption);
+    if (!job.getEncryption().equals(current.getEncryption())) {
+      update.setEncryption(job.getEncryption());
+      changes.add(
+          "%s: %s the first key of %s"
+              .formatted(
+                  EncryptionEntry.KEY,
+                  current.hasEncryption()
+                      ? "the job now needs only"
+                      : "later rows are encrypted with",
+                  job.getEncryption().getKeyFile()));
     }
   }
 

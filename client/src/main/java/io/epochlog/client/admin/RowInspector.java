@@ -3,6 +3,7 @@ package io.epochlog.client.admin;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.client.blob.FrameRange;
 import io.epochlog.client.blob.SegmentRuns;
+import io.epochlog.client.encryption.LogKeys;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.frame.FrameType;
@@ -82,6 +83,7 @@ public final class RowInspector {
    * {@link ReclamationCheck} then tells whether there were any.
    */
   public void visitRows(long firstEpoch, long lastEpoch, RowVisitor visitor) {
+    decoder.setKey(LogKeys.loadKey(job.getSpec()));
     visitSegments(
         firstEpoch, lastEpoch, (segment, blobsById) -> visitSegment(segment, blobsById, visitor));
   }

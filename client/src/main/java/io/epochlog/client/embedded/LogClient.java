@@ -1,6 +1,8 @@
 package io.epochlog.client.embedded;
 
 import com.google.protobuf.ByteString;
+import io.epochlog.client.encryption.LogKeys;
+import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.BlockingCalls;
@@ -208,6 +210,8 @@ public final class LogClient implements AutoCloseable {
 
   /** Like {@link #openWriter(VnodeRange)}, for a stream processor's connector. */
   public LogWriter openWriter(VnodeRange vnodes, WriterOptions options) {
+    BlockKey key =
+        log.getJob().hasEncryption() ? LogKeys.loadKey(sinkRequirements.fetchJob()) : null;
     WorkerIdentity identity =
         WorkerIdentity.newBuilder()
             .setNodeId("external")
@@ -219,6 +223,7 @@ public final class LogClient implements AutoCloseable {
             .setWorker(identity)
             .setOwner(options.owner())
             .setPreparesCheckpoints(true)
+            .setEncryptsBlocks(key != null)
             .setVnodes(VnodeRanges.toMessage(vnodes));
     // The writer's thread starts and connects while its attempt is replicated.
     Future<Response> opening = startRequest(Request.newBuilder().setOpenWriter(request));
@@ -240,7 +245,8 @@ public final class LogClient implements AutoCloseable {
               vnodes,
               getVnodes(),
               !restoredRanges.isEmpty() && !restoredRanges.contains(vnodes),
-              sinkRequirements));
+              sinkRequirements),
+          key);
     } catch (RuntimeException failure) {
       writerEndpoint.close();
       throw failure;

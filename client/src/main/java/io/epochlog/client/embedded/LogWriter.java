@@ -6,6 +6,7 @@ import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.StagingWriter;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.client.writer.WriterContext;
+import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
@@ -93,7 +94,8 @@ public final class LogWriter implements AutoCloseable {
       OpenWriterResponse opened,
       Schema schema,
       WriterOptions options,
-      CutCheck cutCheck) {
+      CutCheck cutCheck,
+      @Nullable BlockKey key) {
     this.options = options;
     this.cutCheck = cutCheck;
     this.endpoint = endpoint;
@@ -125,6 +127,7 @@ public final class LogWriter implements AutoCloseable {
                         context, LogId.parse(request.getLogId()), opened, schema, vnodes, listener),
                 endpoint.getLoop())
             .join();
+    writer.setKey(key);
   }
 
   public VnodeRange getVnodes() {

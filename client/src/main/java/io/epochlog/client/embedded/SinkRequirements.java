@@ -3,6 +3,7 @@ package io.epochlog.client.embedded;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +63,11 @@ public final class SinkRequirements {
     DescribeLogResponse current = describeLog.get();
     log = current;
     return current.getRequiresPairedUpdates();
+  }
+
+  /** Returns the current spec, whose key may have been wrapped anew. */
+  JobSpec fetchJob() {
+    return describeLog.get().getJob();
   }
 
   /** Repeats {@code startDescribeLog} on {@code loop} until that loop ends. */

@@ -160,7 +160,8 @@ public final class ActorWriter {
   private void encodeRows(RowBatch rows) {
     if (!rows.isEmpty()) {
       List<BlockFrame> frames =
-          writer.encoders.encodeRows(rows, tag, vnodes, nextSequences, writer.getFeatureLevel());
+          writer.encoders.encodeRows(
+              rows, tag, vnodes, nextSequences, writer.getFeatureLevel(), writer.getKey());
       writer.budget.recordFlush(
           bufferedBytes, frames.stream().mapToLong(Frame::getHeldBytes).sum());
       writer.submitBlocks(frames);

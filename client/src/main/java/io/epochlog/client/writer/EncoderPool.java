@@ -1,6 +1,7 @@
 package io.epochlog.client.writer;
 
 import io.epochlog.core.block.BlockEncoder;
+import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.block.EncodedBlock;
 import io.epochlog.core.feature.FeatureLevel;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes rows into pooled buffers. Scratch memory grows with the threads that encode at one time,
@@ -40,12 +42,18 @@ final class EncoderPool {
 
   /** Returns frames that the caller releases, and advances {@code nextSequences}. */
   List<BlockFrame> encodeRows(
-      RowBatch rows, BlockTag tag, VnodeRange vnodes, long[] nextSequences, FeatureLevel level) {
+      RowBatch rows,
+      BlockTag tag,
+      VnodeRange vnodes,
+      long[] nextSequences,
+      FeatureLevel level,
+      @Nullable BlockKey key) {
     Deque<Encoder> pool =
         rows.getValueBytes() > maxOrdinaryBytes ? freeLargeEncoders : freeEncoders;
     Encoder free = pool.pollFirst();
     Encoder encoder = free != null ? free : new Encoder();
     encoder.codec.setFeatureLevel(level);
+    encoder.codec.setKey(key);
     List<BlockFrame> frames = new ArrayList<>();
     for (EncodedBlock block :
         encoder.codec.encodeBlocks(rows, tag, vnodes, nextSequences, blockBytes)) {

@@ -2,6 +2,7 @@ package io.epochlog.client.writer;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Longs;
+import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.ActorId;
@@ -62,6 +63,7 @@ public final class SegmentWriter implements AutoCloseable {
   private final Deque<EpochSegment> sealedSegments = new ArrayDeque<>();
   private long lastDurableIndexSegmentNumber = Long.MIN_VALUE;
   private @Nullable Runnable flushCallback;
+  private volatile @Nullable BlockKey key;
   private boolean closed;
 
   /** Creates a writer without credit, and allocates its first blobs. */
@@ -186,6 +188,15 @@ public final class SegmentWriter implements AutoCloseable {
       uploader.releaseFrames();
       drainSubmissions();
     }
+  }
+
+  /** Sets the key of an encrypted log. The call must precede the first row. */
+  public void setKey(@Nullable BlockKey newKey) {
+    key = newKey;
+  }
+
+  @Nullable BlockKey getKey() {
+    return key;
   }
 
   FeatureLevel getFeatureLevel() {

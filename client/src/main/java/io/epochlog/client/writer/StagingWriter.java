@@ -1,5 +1,6 @@
 package io.epochlog.client.writer;
 
+import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
@@ -25,6 +26,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of an outside engine's writer: it stages each durable segment with the coordinator.
@@ -112,6 +114,11 @@ public final class StagingWriter implements AutoCloseable {
     segments = session.getSegments();
     actor = segments.getActors().get(0);
     lastCutNanos = segments.loop.getNanoTime();
+  }
+
+  /** See {@link SegmentWriter#setKey}. */
+  public void setKey(@Nullable BlockKey key) {
+    segments.setKey(key);
   }
 
   public WriterId getWriterId() {

@@ -17,6 +17,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.RpcException;
@@ -180,6 +181,11 @@ public final class Leader {
 
   private CompletableFuture<Response.Builder> handleCommand(Request request) {
     new QueryCheck(term.getState()).checkRequest(request);
+    if (request.getSubmitJob().getJob().hasEncryption()
+        || request.getChangeJob().getSubmitJob().getJob().hasEncryption()
+        || request.getChangeJob().getUpdateJob().hasEncryption()) {
+      term.getState().requireFeatureLevel(FeatureLevel.V0_4, "encryption_key_file");
+    }
     Command.Builder command = Command.newBuilder().setIdentity(request.getCommandIdentity());
     return switch (request.getBodyCase()) {
       case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));

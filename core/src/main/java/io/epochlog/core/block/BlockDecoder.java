@@ -8,6 +8,7 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnSelection;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies and decodes block frames. Not thread-safe: it reuses scratch memory.
@@ -24,6 +25,13 @@ public final class BlockDecoder {
   private final ByteReader input = new ByteReader();
   private final DecodeBudget budget = new DecodeBudget();
   private final ColumnDecoder columnDecoder = new ColumnDecoder(input, budget);
+  private @Nullable BlockKey key;
+  private @Nullable SectionCipher cipher;
+
+  /** Sets the key of the log, or null if it is not encrypted. */
+  public void setKey(@Nullable BlockKey newKey) {
+    key = newKey;
+  }
 
   /**
    * Limits the heap that one block's rows and scratch memory take. A larger block throws {@link
@@ -77,10 +85,9 @@ public final class BlockDecoder {
 
   private BlockHeader decodeRows(Payload payload, VnodeRange vnodes, RowBatch rows) {
     budget.beginBlock();
-    budget.chargeBytes(payload.bytes().limit());
-    BlockLayout layout = payload.layout();
-    input.loadBytes(payload.bytes(), layout.getPrefixBytes(), layout.getSectionBytes(0));
+    budget.chargeBytes(payload.bytes().limit() * (payload.layout().isEncrypted() ? 2L : 1L));
     try {
+      loadSection(payload, 0, payload.layout().getPrefixBytes());
       BlockHeader header = HeaderCodec.readHeader(input);
       ByteReader.checkRange(
           "schema id", header.schemaId(), 1, payload.columns().getLogSchema().getColumnCount());
@@ -125,7 +132,7 @@ public final class BlockDecoder {
         continue;
       }
       if (section > 0) {
-        input.loadBytes(payload.bytes(), offset, layout.getSectionBytes(section));
+        loadSection(payload, section, offset);
       }
       offset += layout.getSectionBytes(section);
       int sectionEnd = Math.min(layout.getFirstColumn(section + 1), header.schemaId());
@@ -142,6 +149,24 @@ public final class BlockDecoder {
       }
     }
     return decodedCount;
+  }
+
+  private void loadSection(Payload payload, int section, int offset) {
+    BlockLayout layout = payload.layout();
+    if (!layout.isEncrypted()) {
+      if (key != null && !key.acceptsPlaintext()) {
+        throw new CorruptDataException("the block is not encrypted, but its log is");
+      }
+      input.loadBytes(payload.bytes(), offset, layout.getSectionBytes(section));
+      return;
+    }
+    if (key == null) {
+      throw new CorruptDataException("the block is encrypted, but its log has no key");
+    }
+    if (cipher == null) {
+      cipher = new SectionCipher();
+    }
+    cipher.readSection(key, layout, section, payload.bytes(), offset, input);
   }
 
   private static int countRowsBelow(BlockHeader header, int vnode) {

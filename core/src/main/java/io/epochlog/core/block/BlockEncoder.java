@@ -13,10 +13,11 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes rows of any schema into block frames. The output depends only on the arguments and the
- * feature level. Not thread-safe: it reuses scratch memory.
+ * Encodes rows of any schema into block frames. Unless it is encrypted, the output depends only on
+ * the arguments and the feature level. Not thread-safe: it reuses scratch memory.
  */
 public final class BlockEncoder {
   /** A larger {@code targetBlockBytes} counts as this value. */
@@ -28,6 +29,8 @@ public final class BlockEncoder {
   private final ColumnEncoder columnEncoder;
   private int[] blockRows = new int[0];
   private FeatureLevel featureLevel = FeatureLevel.LATEST;
+  private @Nullable BlockKey key;
+  private @Nullable SectionCipher cipher;
 
   /** Creates an encoder whose frames are heap buffers. */
   public BlockEncoder() {
@@ -50,6 +53,11 @@ public final class BlockEncoder {
   /** Restricts later blocks to the formats of {@code level}. */
   public void setFeatureLevel(FeatureLevel level) {
     featureLevel = level;
+  }
+
+  /** Sets the key that encrypts later blocks, or null for none. */
+  public void setKey(@Nullable BlockKey newKey) {
+    key = newKey;
   }
 
   /**
@@ -155,6 +163,22 @@ public final class BlockEncoder {
         Arrays.copyOf(firstSequences, runCount));
   }
 
+  private BlockLayout createLayout(int[] columnOffsets) {
+    if (key != null) {
+      return BlockLayout.divideColumns(columnOffsets, getCipher().createBlockId());
+    }
+    return featureLevel.isAtLeast(FeatureLevel.V0_4)
+        ? BlockLayout.divideColumns(columnOffsets, new byte[0])
+        : BlockLayout.createUndivided(output.getPosition());
+  }
+
+  private SectionCipher getCipher() {
+    if (cipher == null) {
+      cipher = new SectionCipher();
+    }
+    return cipher;
+  }
+
   private EncodedBlock encodeBlock(RowBatch rows, BlockHeader header) {
     try {
       HeaderCodec.writeHeader(header, output);
@@ -166,16 +190,17 @@ public final class BlockEncoder {
                   header.rowCount(),
                   header.vnodeRowCounts(),
                   sorter.wasAlreadySorted()));
-      BlockLayout layout =
-          featureLevel.isAtLeast(FeatureLevel.V0_4)
-              ? BlockLayout.divideColumns(columnOffsets)
-              : BlockLayout.createUndivided(output.getPosition());
-      int payloadBytes = layout.getPrefixBytes() + output.getPosition();
+      BlockLayout layout = createLayout(columnOffsets);
+      int payloadBytes = layout.getPayloadBytes();
       ByteBuffer frame = allocator.apply(Frames.HEADER_BYTES + payloadBytes);
       int offset = frame.position();
       frame.limit(offset + Frames.HEADER_BYTES + payloadBytes);
-      layout.writePayload(
-          output.reserveBytes(0), frame.slice(offset + Frames.HEADER_BYTES, payloadBytes));
+      ByteBuffer payload = frame.slice(offset + Frames.HEADER_BYTES, payloadBytes);
+      if (key == null) {
+        layout.writePayload(output.reserveBytes(0), payload);
+      } else {
+        getCipher().writePayload(key, layout, output.reserveBytes(0), payload);
+      }
       FrameHeader frameHeader = Frames.writeHeader(frame, offset, FrameType.BLOCK, payloadBytes);
       return new EncodedBlock(
           frame,

@@ -19,17 +19,25 @@ final class BlockLayout {
   private static final int UNDIVIDED_VERSION = 1;
   private static final int DIVIDED_VERSION = 2;
   private static final int NO_CIPHER = 0;
+  private static final int AES_GCM_CIPHER = 1;
   private static final int MAX_SECTION_COUNT = Schema.MAX_COLUMN_COUNT + 1;
 
   /** A section costs about 10 bytes in the block and its index, so smaller columns share one. */
   private static final int MIN_SECTION_BYTES = 512;
+
+  /** An encrypted section also costs a tag and the setup of the cipher. */
+  private static final int MIN_ENCRYPTED_SECTION_BYTES = 2048;
 
   // For each section and after the last one: the columns and the section bytes that precede it.
   private final int[] firstColumns;
   private final int[] offsets;
   private final byte[] encoded;
 
-  private BlockLayout(int[] firstColumns, int[] offsets, byte[] encoded) {
+  /** Empty unless the sections are encrypted. See {@link SectionCipher}. */
+  private final byte[] blockId;
+
+  private BlockLayout(int[] firstColumns, int[] offsets, byte[] encoded, byte[] blockId) {
+    this.blockId = blockId;
     this.firstColumns = firstColumns;
     this.offsets = offsets;
     this.encoded = encoded;
@@ -40,29 +48,41 @@ final class BlockLayout {
     return new BlockLayout(
         new int[] {0, Schema.MAX_COLUMN_COUNT},
         new int[] {0, sectionBytes},
-        new byte[] {UNDIVIDED_VERSION});
+        new byte[] {UNDIVIDED_VERSION},
+        new byte[0]);
   }
 
-  /** Groups columns into sections, given the offset of each column and of the last one's end. */
-  static BlockLayout divideColumns(int[] columnOffsets) {
+  /**
+   * Groups columns into sections, given the offset of each column and of the last one's end. They
+   * are encrypted unless {@code blockId} is empty.
+   */
+  static BlockLayout divideColumns(int[] columnOffsets, byte[] blockId) {
+    boolean encrypted = blockId.length > 0;
+    int minBytes = encrypted ? MIN_ENCRYPTED_SECTION_BYTES : MIN_SECTION_BYTES;
     int columnCount = columnOffsets.length - 1;
     int[] firstColumns = new int[columnCount + 2];
     int[] offsets = new int[columnCount + 2];
     int sectionCount = 0;
     for (int column = 0; column <= columnCount; column++) {
       if (column == columnCount
-          || columnOffsets[column] - offsets[sectionCount] >= MIN_SECTION_BYTES
-          || columnOffsets[column + 1] - columnOffsets[column] >= MIN_SECTION_BYTES) {
+          || columnOffsets[column] - offsets[sectionCount] >= minBytes
+          || columnOffsets[column + 1] - columnOffsets[column] >= minBytes) {
         firstColumns[++sectionCount] = column;
         offsets[sectionCount] = columnOffsets[column];
       }
     }
-    if (sectionCount == 1) {
+    for (int section = 1; encrypted && section <= sectionCount; section++) {
+      offsets[section] += section * SectionCipher.TAG_BYTES;
+    }
+    if (sectionCount == 1 && !encrypted) {
       return createUndivided(offsets[1]);
     }
     ByteWriter output = new ByteWriter();
     output.writeVarint(DIVIDED_VERSION);
-    output.writeVarint(NO_CIPHER);
+    output.writeVarint(encrypted ? AES_GCM_CIPHER : NO_CIPHER);
+    for (int offset = 0; offset < blockId.length; offset += Long.BYTES) {
+      output.writeWord(Words.readWord(blockId, offset));
+    }
     output.writeVarint(sectionCount);
     for (int section = 0; section < sectionCount; section++) {
       output.writeVarint(firstColumns[section + 1] - firstColumns[section]);
@@ -71,14 +91,15 @@ final class BlockLayout {
     return new BlockLayout(
         Arrays.copyOf(firstColumns, sectionCount + 1),
         Arrays.copyOf(offsets, sectionCount + 1),
-        Arrays.copyOf(output.reserveBytes(0), output.getPosition()));
+        Arrays.copyOf(output.reserveBytes(0), output.getPosition()),
+        blockId);
   }
 
   /**
    * Returns a bound on the size of the layout of a block with up to {@code columnCount} columns.
    */
   static int getMaxEncodedBytes(int columnCount) {
-    return Long.BYTES * (columnCount + 2);
+    return Long.BYTES * (columnCount + 2) + SectionCipher.BLOCK_ID_BYTES;
   }
 
   /** Reads the layout of a payload of {@code payloadBytes} from the start of {@code input}. */
@@ -92,8 +113,11 @@ final class BlockLayout {
           "block format version is %d; this release reads %d and %d"
               .formatted(version, UNDIVIDED_VERSION, DIVIDED_VERSION));
     }
-    input.readCount("cipher", NO_CIPHER, NO_CIPHER);
-    int sectionCount = input.readCount("section count", 2, MAX_SECTION_COUNT);
+    boolean encrypted = input.readCount("cipher", NO_CIPHER, AES_GCM_CIPHER) != NO_CIPHER;
+    int idOffset = input.consumeBytes(encrypted ? SectionCipher.BLOCK_ID_BYTES : 0);
+    byte[] blockId = Arrays.copyOfRange(input.getData(), idOffset, input.consumeBytes(0));
+    int minBytes = encrypted ? SectionCipher.TAG_BYTES + 1 : 1;
+    int sectionCount = input.readCount("section count", 1, MAX_SECTION_COUNT);
     int[] firstColumns = new int[sectionCount + 1];
     int[] offsets = new int[sectionCount + 1];
     for (int section = 0; section < sectionCount; section++) {
@@ -101,12 +125,13 @@ final class BlockLayout {
       int offset = offsets[section];
       firstColumns[section + 1] =
           column + input.readCount("section's column count", 0, Schema.MAX_COLUMN_COUNT - column);
-      offsets[section + 1] = offset + input.readCount("section length", 1, payloadBytes - offset);
+      offsets[section + 1] =
+          offset + input.readCount("section length", minBytes, payloadBytes - offset);
     }
     BlockLayout layout =
         new BlockLayout(
-            firstColumns, offsets, Arrays.copyOf(input.getData(), input.consumeBytes(0)));
-    int totalBytes = layout.getPrefixBytes() + offsets[sectionCount];
+            firstColumns, offsets, Arrays.copyOf(input.getData(), input.consumeBytes(0)), blockId);
+    int totalBytes = layout.getPayloadBytes();
     ByteReader.checkRange(
         "size of the layout and sections", totalBytes, payloadBytes, payloadBytes);
     return layout;
@@ -139,8 +164,21 @@ final class BlockLayout {
     return encoded;
   }
 
+  /** Returns false for format version 1. */
   boolean isDivided() {
-    return getSectionCount() > 1;
+    return encoded[0] != UNDIVIDED_VERSION;
+  }
+
+  boolean isEncrypted() {
+    return blockId.length > 0;
+  }
+
+  byte[] getBlockId() {
+    return blockId;
+  }
+
+  int getPayloadBytes() {
+    return getPrefixBytes() + offsets[getSectionCount()];
   }
 
   int getSectionCount() {

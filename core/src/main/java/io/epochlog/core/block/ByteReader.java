@@ -15,12 +15,19 @@ final class ByteReader {
    * Replaces the input with a copy of {@code byteCount} bytes at {@code offset} of {@code source}.
    */
   void loadBytes(ByteBuffer source, int offset, int byteCount) {
+    source.get(offset, resetInput(byteCount), 0, byteCount);
+  }
+
+  /**
+   * Returns an array whose first {@code byteCount} bytes, which the caller fills, are the input.
+   */
+  byte[] resetInput(int byteCount) {
     if (data.length < byteCount + Long.BYTES) {
       data = new byte[byteCount + Long.BYTES + Math.min(byteCount, 1 << 16)];
     }
-    source.get(offset, data, 0, byteCount);
     position = 0;
     limit = byteCount;
+    return data;
   }
 
   /** Releases an unusually large array. */

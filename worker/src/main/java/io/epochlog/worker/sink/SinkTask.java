@@ -46,7 +46,7 @@ record SinkTask(
         new SinkQuery(
             Schemas.fromMessage(assignment.getJob().getSchema()),
             assignment.getSink().getConnector()),
-        new SinkTaskClient(context, id, sharedPolls));
+        new SinkTaskClient(context, id, sharedPolls, assignment.getJob()));
   }
 
   GuardedLoop getLoop() {

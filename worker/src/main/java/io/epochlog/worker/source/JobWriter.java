@@ -2,6 +2,7 @@ package io.epochlog.worker.source;
 
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
+import io.epochlog.client.encryption.LogKeys;
 import io.epochlog.client.writer.ActorWriter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.id.VnodeRange;
@@ -95,6 +96,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     JobSpec ownJob = assignment.getJob();
     boolean equal =
         ownJob.getSource().getConnector().equals(job.getSource().getConnector())
+            && ownJob.getEncryption().equals(job.getEncryption())
             && ownJob.getSchema().equals(job.getSchema())
             && assignment.getSinksList().equals(next.getSinksList())
             && assignment.getFeatureLevel() == next.getFeatureLevel();
@@ -108,7 +110,8 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
             CreatedSource.prepareSource(
                 sourceCreator.call(),
                 resources.sourceAccount(),
-                new CoordinatorCheckpointReader(context, resources.logId())),
+                new CoordinatorCheckpointReader(context, resources.logId()),
+                LogKeys.loadKey(assignment.getJob())),
         this::startPolling,
         failure -> {
           String error = "the source cannot be created on this worker: " + failure;
@@ -202,6 +205,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     creationError = "";
     writer.reportInputStatus();
     setRowRate(rowsPerSecond);
+    writer.getSegments().setKey(newSource.key());
     scheduler.startPolling(newSource);
     evictor.scheduleCheck();
     boolean ownsFirstVnode = VnodeRanges.fromMessage(assignment.getVnodes()).contains(0);

@@ -168,6 +168,11 @@ public final class ExternalLog {
         vnodes.getStart(),
         vnodes.getEnd(),
         log.getAllVnodes());
+    require(
+        request.getEncryptsBlocks() == log.getSpec().hasEncryption(),
+        ErrorCode.FAILED_PRECONDITION,
+        "job %s is encrypted, so its writers need a client library of release 0.4.0 or later",
+        log.getSpec().getName());
     for (Attempt attempt : attempts.listAttempts()) {
       if (attempt.getWriter().getWorker().equals(request.getWorker())) {
         return attempt.getNumber();

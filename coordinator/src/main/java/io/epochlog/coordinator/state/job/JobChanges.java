@@ -230,7 +230,13 @@ public final class JobChanges {
     boolean changesCheck =
         spec.getSource().getChecksKeyPlacement()
             != log.getSpec().getSource().getChecksKeyPlacement();
+    if (update.hasEncryption()) {
+      spec.setEncryption(EncryptionChanges.resolveUpdate(log.getSpec(), update.getEncryption()));
+    }
     jobs.updateJob(log, spec, update.getSettings());
+    if (update.hasEncryption()) {
+      EncryptionChanges.restartActors(log);
+    }
     if (changesCheck) {
       log.getSinks().forEach(sink -> sink.getReaders().endGeneration());
     }

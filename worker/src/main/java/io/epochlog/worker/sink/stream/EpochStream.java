@@ -65,7 +65,7 @@ public final class EpochStream {
     fetcher = new FrameFetcher(log, admission);
     prefetcher = new BlockPrefetcher(log, fetcher, onChange);
     scanner = new LogScanner(log, fetcher, planner, this::addEpoch, onChange);
-    decoder = new RowDecoder(columns, context.options().batchBytes(), range.held());
+    decoder = new RowDecoder(log, columns, context.options().batchBytes(), range.held());
     decodeMemory = new DecodeMemory(context.memory(), log.getSinkId(), onChange);
     position = new LogPosition(range.start());
     nextVnode = position.getVnodes().start();

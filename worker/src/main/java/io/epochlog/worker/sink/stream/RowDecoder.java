@@ -27,6 +27,7 @@ final class RowDecoder {
   /** A batch that a large row has grown beyond this size is not kept. */
   private static final long MAX_RETAINED_BATCH_BYTES = 8 << 20;
 
+  private final SinkTaskClient log;
   private final ColumnSelection columns;
   private final Schema schema;
   private final long batchBytes;
@@ -48,7 +49,9 @@ final class RowDecoder {
   /** The rows of the next block that earlier calls have passed on. */
   private int passedRowCount;
 
-  RowDecoder(ColumnSelection columns, long batchBytes, List<VnodeProgress> held) {
+  RowDecoder(
+      SinkTaskClient log, ColumnSelection columns, long batchBytes, List<VnodeProgress> held) {
+    this.log = log;
     this.columns = columns;
     this.schema = columns.getSchema();
     this.batchBytes = batchBytes;
@@ -143,6 +146,7 @@ final class RowDecoder {
     int firstRow = rows.getRowCount();
     rowsEpoch = block.plan.epoch;
     decoder.setMemoryLimit(blockLimitBytes);
+    decoder.setKey(log.loadKey());
     BlockHeader header;
     try {
       ByteBuffer frame = Objects.requireNonNull(block.frame);

@@ -3,8 +3,12 @@ package io.epochlog.worker.sink.stream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
+import io.epochlog.client.encryption.KeyFileException;
+import io.epochlog.client.encryption.LogKeys;
+import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.id.LogId;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.Request;
@@ -16,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One sink task's polls of the log and requests for budget, and what they last showed. Confined to
@@ -39,6 +44,8 @@ public final class SinkTaskClient {
   private final ReaderContext context;
   private final SinkTaskId sinkTaskId;
   private final SharedPolls sharedPolls;
+  private final JobSpec job;
+  private volatile @Nullable BlockKey key;
   private long headEpoch = Long.MAX_VALUE;
   private long lastReadableEpoch = -1;
   private long minSequenceSum;
@@ -51,7 +58,9 @@ public final class SinkTaskClient {
   private long lastGrantNanos;
 
   /** Creates the client of the sink task {@code sinkTaskId}. */
-  public SinkTaskClient(ReaderContext context, SinkTaskId sinkTaskId, SharedPolls sharedPolls) {
+  public SinkTaskClient(
+      ReaderContext context, SinkTaskId sinkTaskId, SharedPolls sharedPolls, JobSpec job) {
+    this.job = job;
     this.context = context;
     this.sinkTaskId = sinkTaskId;
     this.sharedPolls = sharedPolls;
@@ -60,6 +69,20 @@ public final class SinkTaskClient {
   /** Sets the size of historical reads under the job's ceiling; 0 stands for no ceiling. */
   public void setMaxHistoricalReadBytes(long byteCount) {
     maxHistoricalReadBytes = byteCount;
+  }
+
+  /** Returns the key of an encrypted log. It may read a file, so it is not for the loop. */
+  @Nullable BlockKey loadKey() {
+    try {
+      BlockKey loaded = key;
+      if (loaded == null) {
+        loaded = LogKeys.loadKey(job);
+        key = loaded;
+      }
+      return loaded;
+    } catch (KeyFileException failure) {
+      throw SinkTaskFailure.createStopped(String.valueOf(failure.getMessage()));
+    }
   }
 
   boolean needsBudget() {
