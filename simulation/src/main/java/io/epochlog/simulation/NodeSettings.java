@@ -2,13 +2,13 @@ package io.epochlog.simulation;
 
 import io.epochlog.blob.BlobServerOptions;
 import io.epochlog.client.memory.MemoryBudget;
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.worker.WorkerOptions;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import io.epochlog.worker.source.SourceOptions;
 import java.time.Duration;
 

@@ -1,5 +1,6 @@
 package io.epochlog.simulation;
 
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.BlobRecord;
@@ -16,7 +17,6 @@ import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import io.epochlog.worker.source.SourceOptions;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.epochlog.simulation;
 
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
@@ -8,7 +9,6 @@ import io.epochlog.fake.FakeNetwork.LinkConditions;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import io.epochlog.worker.source.SourceOptions;
 import java.time.Duration;
 import java.util.List;

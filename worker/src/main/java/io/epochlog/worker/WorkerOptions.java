@@ -1,9 +1,9 @@
 package io.epochlog.worker;
 
 import io.epochlog.client.memory.MemoryBudget;
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import io.epochlog.worker.source.SourceOptions;
 
 /** Every size, limit and timeout of a worker. */

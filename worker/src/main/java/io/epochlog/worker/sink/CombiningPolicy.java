@@ -1,10 +1,10 @@
 package io.epochlog.worker.sink;
 
 import com.google.common.math.LongMath;
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.core.runtime.BatchSizer;
 import io.epochlog.worker.sink.backlog.CombinedBacklog;
 import io.epochlog.worker.sink.backlog.Combiner;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.time.Duration;
 
 /** Decides when a sink task commits combined tables, and how many. It outlives connections. */

@@ -1,7 +1,7 @@
 package io.epochlog.worker.sink;
 
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.core.runtime.BatchSizer;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.time.Duration;
 
 /**

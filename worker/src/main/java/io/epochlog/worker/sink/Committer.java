@@ -2,10 +2,10 @@ package io.epochlog.worker.sink;
 
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.TruncationPoints;
-import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -5,12 +5,12 @@ import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.KeyOrderChecks.Check;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkSpec;
-import io.epochlog.worker.sink.stream.SinkTaskFailure;
 import java.util.Optional;
 
 /** Creates the connections of a sink task, with the check of key order that its job selects. */

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.epochlog.client.assignment.JobSinks;
-import io.epochlog.client.blob.BlobClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.isolation.ConnectorThreads;
+import io.epochlog.client.stream.ReaderContext;
+import io.epochlog.client.stream.ReaderOptions;
+import io.epochlog.client.stream.SegmentSchedule;
+import io.epochlog.client.stream.SinkTaskClient;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
@@ -18,14 +21,6 @@ import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.worker.sink.backlog.CombinerPool;
-import io.epochlog.worker.sink.stream.ReadMemory;
-import io.epochlog.worker.sink.stream.ReadThrottle;
-import io.epochlog.worker.sink.stream.ReaderContext;
-import io.epochlog.worker.sink.stream.ReaderOptions;
-import io.epochlog.worker.sink.stream.SegmentSchedule;
-import io.epochlog.worker.sink.stream.SharedFrames;
-import io.epochlog.worker.sink.stream.SinkTaskClient;
-import io.epochlog.worker.sink.stream.TailCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,6 +35,8 @@ import java.util.function.Function;
  * Thread-safe; no method blocks.
  */
 public final class ReaderHost {
+  private static final long SHARED_FRAME_BYTES = 24 << 20;
+
   /**
    * What the sink tasks of one sink share, so that the coordinator's load grows with workers and
    * not with sink tasks.
@@ -75,19 +72,15 @@ public final class ReaderHost {
     this.connectors = connectors;
     Endpoint endpoint = runtime.createEndpoint("reader");
     GuardedLoop loop = new GuardedLoop(endpoint.getLoop(), failureHandler);
-    BlobClient blobClient = new BlobClient(endpoint);
-    ReadMemory memory = new ReadMemory(loop, options.memory());
     context =
-        new ReaderContext(
+        ReaderContext.create(
+            runtime,
+            endpoint,
             loop,
             clientFactory.apply(endpoint),
-            blobClient,
-            new TailCache(loop, blobClient),
-            new SharedFrames(loop, endpoint.getAllocator()),
-            memory,
-            new ReadThrottle(loop, segments, memory, runtime.getProcessorCount()),
             options,
-            runtime.createRandom());
+            segments,
+            SHARED_FRAME_BYTES);
     threads = new ConnectorThreads(loop);
     combiners = new CombinerPool(context, runtime);
   }

@@ -1,6 +1,11 @@
 package io.epochlog.worker.sink;
 
 import io.epochlog.client.query.SinkQuery;
+import io.epochlog.client.stream.EpochStream;
+import io.epochlog.client.stream.ReaderContext;
+import io.epochlog.client.stream.ReaderOptions;
+import io.epochlog.client.stream.SinkTaskClient;
+import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Schemas;
@@ -12,11 +17,6 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
-import io.epochlog.worker.sink.stream.EpochStream;
-import io.epochlog.worker.sink.stream.ReaderContext;
-import io.epochlog.worker.sink.stream.ReaderOptions;
-import io.epochlog.worker.sink.stream.SinkTaskClient;
-import io.epochlog.worker.sink.stream.StreamRange;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,5 +1,6 @@
 package io.epochlog.worker.sink;
 
+import io.epochlog.client.stream.ReaderContext;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -8,7 +9,6 @@ import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.ReportSinkTasksRequest;
 import io.epochlog.rpc.proto.ReportSinkTasksResponse;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.worker.sink.stream.ReaderContext;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

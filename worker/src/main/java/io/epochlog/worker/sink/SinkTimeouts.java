@@ -1,6 +1,6 @@
 package io.epochlog.worker.sink;
 
-import io.epochlog.worker.sink.stream.ReaderOptions;
+import io.epochlog.client.stream.ReaderOptions;
 import java.time.Duration;
 
 /**

@@ -1,5 +1,6 @@
 package io.epochlog.worker.source;
 
+import io.epochlog.client.stream.SegmentSchedule;
 import io.epochlog.client.writer.CoordinatorSession;
 import io.epochlog.client.writer.SegmentWriter;
 import io.epochlog.client.writer.WriterContext;
@@ -15,7 +16,6 @@ import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
-import io.epochlog.worker.sink.stream.SegmentSchedule;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -2,9 +2,9 @@ package io.epochlog.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.client.stream.SegmentSchedule;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNetwork;
-import io.epochlog.worker.sink.stream.SegmentSchedule;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,9 +2,9 @@ package io.epochlog.worker.sink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SinkTaskState;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.core.id.NodeId;
@@ -21,7 +22,6 @@ import io.epochlog.rpc.proto.VnodeCounts;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.Worker;
 import io.epochlog.worker.WorkerOptions;
-import io.epochlog.worker.sink.stream.ReaderOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -2,12 +2,12 @@ package io.epochlog.worker.sink.backlog;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.query.QueryEvaluator;
+import io.epochlog.client.stream.DecodeStep;
+import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.worker.combine.KeyedRows;
 import io.epochlog.worker.combine.TableDefinition;
 import io.epochlog.worker.combine.TableSize;
-import io.epochlog.worker.sink.stream.DecodeStep;
-import io.epochlog.worker.sink.stream.SinkTaskFailure;
 
 /**
  * Adds the rows of one {@link DecodeStep} to the open tables. It runs once, off the reader loop.

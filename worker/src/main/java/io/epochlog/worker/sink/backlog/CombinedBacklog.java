@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.ChangeTable;
-import io.epochlog.worker.sink.stream.StreamRange;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;

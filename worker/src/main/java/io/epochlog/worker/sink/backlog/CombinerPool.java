@@ -1,13 +1,13 @@
 package io.epochlog.worker.sink.backlog;
 
 import com.google.common.base.Suppliers;
+import io.epochlog.client.stream.ReaderContext;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.TableDefinition;
-import io.epochlog.worker.sink.stream.ReaderContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

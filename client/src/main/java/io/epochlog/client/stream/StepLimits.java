@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 /**
  * What a consumer accepts in its next {@link DecodeStep}. A slice that has begun is always

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import com.google.common.collect.Maps;
 import io.epochlog.client.blob.FrameRange;
@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -28,7 +27,6 @@ import java.util.function.IntPredicate;
 public final class SharedFrames {
   private static final int MAX_FRAME_BYTES = 1 << 20;
   private static final long ENTRY_BYTES = 512;
-  private static final long MAX_TOTAL_BYTES = 24 << 20;
 
   /** Where a read goes. The priority keeps a tail read from waiting for a historical one. */
   record Source(LogId logId, BlobId blobId, ReadPriority priority) {}
@@ -40,15 +38,17 @@ public final class SharedFrames {
   }
 
   private final EventLoop loop;
+  private final long maxTotalBytes;
   private final ByteBufAllocator allocator;
 
   /** Frames that have arrived or are in flight. The one that was added first is evicted first. */
-  private final SequencedMap<Key, CompletableFuture<byte[]>> frames = new LinkedHashMap<>();
+  private final Map<Key, CompletableFuture<byte[]>> frames = new LinkedHashMap<>();
 
   private long totalBytes;
 
   /** Creates an empty cache. */
-  public SharedFrames(EventLoop loop, ByteBufAllocator allocator) {
+  public SharedFrames(EventLoop loop, ByteBufAllocator allocator, long maxTotalBytes) {
+    this.maxTotalBytes = maxTotalBytes;
     this.allocator = allocator;
     this.loop = loop;
   }
@@ -86,7 +86,7 @@ public final class SharedFrames {
         joinedByIndex.put(index, joined);
         continue;
       }
-      if (isShared.test(index) && range.length() <= MAX_FRAME_BYTES) {
+      if (isShared.test(index) && range.length() <= Math.min(MAX_FRAME_BYTES, maxTotalBytes)) {
         addedOffsets.put(key, missingBytes);
       }
       missingRanges.add(range);
@@ -108,11 +108,13 @@ public final class SharedFrames {
   private CompletableFuture<ByteBuf> addFrames(
       Map<Key, Integer> offsets, CompletableFuture<ByteBuf> read) {
     Map<Key, CompletableFuture<byte[]>> added =
-        Maps.toMap(offsets.keySet(), _ -> new CompletableFuture<>());
+        Maps.toMap(offsets.keySet(), ignored -> new CompletableFuture<>());
     frames.putAll(added);
     totalBytes += added.keySet().stream().mapToLong(Key::getHeapBytes).sum();
-    while (totalBytes > MAX_TOTAL_BYTES) {
-      totalBytes -= frames.pollFirstEntry().getKey().getHeapBytes();
+    while (totalBytes > maxTotalBytes) {
+      Key oldest = frames.keySet().iterator().next();
+      frames.keySet().remove(oldest);
+      totalBytes -= oldest.getHeapBytes();
     }
     return read.whenComplete(
         (fetched, failure) ->
@@ -134,7 +136,7 @@ public final class SharedFrames {
       ByteBuf fetched) {
     return CompletableFuture.allOf(joinedByIndex.values().toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            _ -> {
+            ignored -> {
               ByteBuf result = allocator.buffer(ranges.stream().mapToInt(FrameRange::length).sum());
               for (int index = 0; index < ranges.size(); index++) {
                 CompletableFuture<byte[]> joined = joinedByIndex.get(index);
@@ -146,6 +148,6 @@ public final class SharedFrames {
               }
               return result;
             })
-        .whenComplete((_, _) -> fetched.release());
+        .whenComplete((result, failure) -> fetched.release());
   }
 }

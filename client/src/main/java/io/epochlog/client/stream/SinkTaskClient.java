@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -72,7 +72,7 @@ public final class SinkTaskClient {
   }
 
   /** Returns the key of an encrypted log. It may read a file, so it is not for the loop. */
-  @Nullable BlockKey loadKey() {
+  public @Nullable BlockKey loadKey() {
     try {
       BlockKey loaded = key;
       if (loaded == null) {
@@ -154,7 +154,8 @@ public final class SinkTaskClient {
   /** Responses may arrive out of order, and every change of the list adds a later barrier. */
   private void recordBarriers(List<Long> epochs) {
     if (!epochs.isEmpty()
-        && (barrierEpochs.isEmpty() || epochs.getLast() > barrierEpochs.getLast())) {
+        && (barrierEpochs.isEmpty()
+            || epochs.get(epochs.size() - 1) > barrierEpochs.get(barrierEpochs.size() - 1))) {
       barrierEpochs = epochs;
     }
   }

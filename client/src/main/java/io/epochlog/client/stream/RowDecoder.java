@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -55,7 +55,7 @@ final class RowDecoder {
     this.columns = columns;
     this.schema = columns.getSchema();
     this.batchBytes = batchBytes;
-    this.firstVnode = held.getFirst().vnode();
+    this.firstVnode = held.get(0).vnode();
     this.nextSequences = held.stream().mapToLong(VnodeProgress::nextSequence).toArray();
     this.segmentTags = new BlockTag[held.size()];
     this.segmentFirstSequences = new long[held.size()];

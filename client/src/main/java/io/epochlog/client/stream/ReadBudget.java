@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
@@ -75,7 +75,7 @@ final class ReadBudget {
                 .setEpoch(epoch)
                 .setEpochOpen(isOpenEpoch.test(epoch))),
         this::acceptGrant,
-        _ -> acceptGrant(0));
+        ignored -> acceptGrant(0));
   }
 
   /** Covers the first waiting read, and the following ones that fit in one request. */

@@ -1,9 +1,11 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.client.blob.BlobClient;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
@@ -24,6 +26,34 @@ public record ReaderContext(
     RandomGenerator random) {
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(40);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * Creates the context of {@code endpoint}, on whose loop {@code loop} and {@code coordinator}
+   * run.
+   *
+   * @param sharedFrameBytes the heap for {@link SharedFrames}
+   */
+  public static ReaderContext create(
+      NodeRuntime runtime,
+      Endpoint endpoint,
+      GuardedLoop loop,
+      CoordinatorClient coordinator,
+      ReaderOptions options,
+      SegmentSchedule segments,
+      long sharedFrameBytes) {
+    BlobClient blobClient = new BlobClient(endpoint);
+    ReadMemory memory = new ReadMemory(loop, options.memory());
+    return new ReaderContext(
+        loop,
+        coordinator,
+        blobClient,
+        new TailCache(loop, blobClient),
+        new SharedFrames(loop, endpoint.getAllocator(), sharedFrameBytes),
+        memory,
+        new ReadThrottle(loop, segments, memory, runtime.getProcessorCount()),
+        options,
+        runtime.createRandom());
+  }
 
   /** Sends a request to the coordinator. The caller retries it. */
   public CompletableFuture<Response> sendRequest(Request.Builder request) {

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -28,6 +28,10 @@ final class BlockPrefetcher {
     private final List<ByteBuf> buffers = new ArrayList<>();
     private long byteCount;
     private @Nullable Reservation reservation;
+
+    long getLastIndex() {
+      return blocks.get(blocks.size() - 1).index;
+    }
   }
 
   private final SinkTaskClient log;
@@ -129,7 +133,7 @@ final class BlockPrefetcher {
 
   /** Frees the chunks that end before block {@code endIndex}. Their frames must have arrived. */
   void releaseBlocks(long endIndex) {
-    while (!chunks.isEmpty() && chunks.element().blocks.getLast().index < endIndex) {
+    while (!chunks.isEmpty() && chunks.element().getLastIndex() < endIndex) {
       releaseChunk(chunks.remove());
     }
   }
@@ -200,11 +204,11 @@ final class BlockPrefetcher {
     List<FrameRange> ranges = blocks.stream().map(block -> block.range).toList();
     fetcher
         .readFrames(
-            blocks.getLast().blob,
+            blocks.get(blocks.size() - 1).blob,
             ranges,
             index -> blocks.get(index).hasOtherVnodes(),
-            blocks.getFirst().plan.epoch,
-            blocks.getLast().plan.epoch)
+            blocks.get(0).plan.epoch,
+            blocks.get(blocks.size() - 1).plan.epoch)
         .thenAccept(frames -> loop.runGuarded(() -> acceptFrames(chunk, blocks, frames)));
   }
 

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 

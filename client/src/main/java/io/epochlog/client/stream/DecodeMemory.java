@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.client.memory.MemoryPool.Reservation;
 import io.epochlog.core.row.RowBatch;

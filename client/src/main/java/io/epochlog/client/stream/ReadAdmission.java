@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
@@ -56,7 +56,7 @@ final class ReadAdmission {
     } else if (!log.isLastPollRecent()) {
       admitAfterTailPoll(read);
     } else if (log.isCurrent(read.epoch())) {
-      CompletableFuture<?> _ = read.sender().apply(ReadPriority.TAIL);
+      CompletableFuture<?> unused = read.sender().apply(ReadPriority.TAIL);
     } else {
       sendInTurn(read, ReadPriority.TAIL);
     }
@@ -90,6 +90,8 @@ final class ReadAdmission {
       tailPoll = log.pollLog(read.epoch() - 1).thenRun(backoff::resetDelay);
     }
     loop.handleOutcome(
-        tailPoll, _ -> admitRead(read), _ -> backoff.scheduleRetry(loop, () -> admitRead(read)));
+        tailPoll,
+        ignored -> admitRead(read),
+        ignored -> backoff.scheduleRetry(loop, () -> admitRead(read)));
   }
 }

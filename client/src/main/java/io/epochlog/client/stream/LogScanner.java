@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.PollLogResponse;

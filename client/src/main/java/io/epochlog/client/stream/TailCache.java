@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.client.blob.BlobClient;
 import io.epochlog.client.blob.FrameRange;
@@ -8,10 +8,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ public final class TailCache {
   private final BlobClient blobClient;
 
   /** The span that was added first is evicted first. */
-  private final SequencedMap<Long, Span> spansByBlobId = new LinkedHashMap<>();
+  private final Map<Long, Span> spansByBlobId = new LinkedHashMap<>();
 
   private long totalBytes;
 
@@ -68,7 +69,8 @@ public final class TailCache {
     long start = last == null ? 0 : last.end;
     if (length > start) {
       totalBytes += ENTRY_BYTES - (last == null ? 0 : last.getHeapBytes());
-      spansByBlobId.putLast(blobId, new Span(start, length));
+      spansByBlobId.remove(blobId);
+      spansByBlobId.put(blobId, new Span(start, length));
       evictSpans();
     }
   }
@@ -99,8 +101,10 @@ public final class TailCache {
   }
 
   private void evictSpans() {
+    Iterator<Span> spans = spansByBlobId.values().iterator();
     while (totalBytes > MAX_TOTAL_BYTES) {
-      totalBytes -= spansByBlobId.pollFirstEntry().getValue().getHeapBytes();
+      totalBytes -= spans.next().getHeapBytes();
+      spans.remove();
     }
   }
 

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.block.DecodeLimitException;
@@ -106,12 +106,12 @@ public final class DecodeStep {
 
   /** Returns the epoch of the first slice. */
   public long getFirstEpoch() {
-    return items.getFirst().slice().plan().epoch;
+    return items.get(0).slice().plan().epoch;
   }
 
   /** Returns all rows of the first slice. */
   public long getFirstSliceRowCount() {
-    return items.getFirst().slice().rowCount();
+    return items.get(0).slice().rowCount();
   }
 
   /** Returns the last epoch of which this step may decode rows. */

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.client.blob.FrameRange;
 import io.epochlog.client.connector.VnodeProgress;

@@ -1,5 +1,6 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.client.memory.ConnectionMemory;
 import io.epochlog.client.memory.MemoryBudget;
 import io.epochlog.client.memory.MemoryPool;
@@ -53,7 +54,7 @@ public final class ReadMemory {
    * idle.
    */
   public long getIdleHeapBytes() {
-    return Math.clamp(
+    return Longs.constrainToRange(
         connections.getFreeBytes() + largeBlocks.getFreeBytes(), 0, 2 * budget.largeBlockBytes());
   }
 

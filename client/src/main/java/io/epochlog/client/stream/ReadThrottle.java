@@ -1,5 +1,8 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import java.time.Duration;
@@ -9,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -64,7 +66,8 @@ public final class ReadThrottle {
       long elapsedNanos = loop.getNanoTime() - updatedNanos;
       updatedNanos += elapsedNanos;
       allowanceNanos =
-          Math.clamp(allowanceNanos + (paused ? -elapsedNanos : elapsedNanos), 0, MAX_PAUSE_NANOS);
+          Longs.constrainToRange(
+              allowanceNanos + (paused ? -elapsedNanos : elapsedNanos), 0, MAX_PAUSE_NANOS);
       paused = isNeeded && allowanceNanos > (paused ? 0 : MAX_PAUSE_NANOS / 4);
       return paused;
     }
@@ -78,7 +81,7 @@ public final class ReadThrottle {
   private final PauseLimit decodePause;
 
   /** The next turn is that of the first stream. */
-  private final SequencedMap<Object, Deque<WaitingRead>> readsByStream = new LinkedHashMap<>();
+  private final Map<Object, Deque<WaitingRead>> readsByStream = new LinkedHashMap<>();
 
   private final Set<Runnable> waitingDecoders = new LinkedHashSet<>();
   private long inFlightBytes;
@@ -100,7 +103,7 @@ public final class ReadThrottle {
 
   void enqueueRead(Object stream, LongSupplier byteCounter, Supplier<CompletableFuture<?>> sender) {
     readsByStream
-        .computeIfAbsent(stream, _ -> new ArrayDeque<>())
+        .computeIfAbsent(stream, ignored -> new ArrayDeque<>())
         .add(new WaitingRead(byteCounter, sender));
     sendReads();
   }
@@ -127,10 +130,11 @@ public final class ReadThrottle {
     double windowBytes =
         Math.max(MIN_WINDOW_BYTES, bytesPerNano * (baseLatencyNanos + QUEUE_NANOS));
     while (!pauseReads() && !readsByStream.isEmpty() && inFlightBytes < windowBytes) {
-      Map.Entry<Object, Deque<WaitingRead>> turn = readsByStream.pollFirstEntry();
-      WaitingRead read = turn.getValue().remove();
-      if (!turn.getValue().isEmpty()) {
-        readsByStream.put(turn.getKey(), turn.getValue());
+      Object stream = readsByStream.keySet().iterator().next();
+      Deque<WaitingRead> reads = requireNonNull(readsByStream.remove(stream));
+      WaitingRead read = reads.remove();
+      if (!reads.isEmpty()) {
+        readsByStream.put(stream, reads);
       }
       sendRead(read);
     }
@@ -147,7 +151,7 @@ public final class ReadThrottle {
   private boolean pauseReads() {
     boolean overlapsSegment =
         !readsByStream.isEmpty()
-            && estimateLatencyNanos(readsByStream.firstEntry().getValue().element())
+            && estimateLatencyNanos(readsByStream.values().iterator().next().element())
                 >= segments.getNanosUntilCut(loop.getNanoTime(), Long.MAX_VALUE);
     boolean paused = readPause.updatePause(overlapsSegment);
     if (paused) {
@@ -178,7 +182,7 @@ public final class ReadThrottle {
             Duration.ofNanos(MAX_PAUSE_NANOS + getStallNanos()), () -> end.complete(false));
     loop.handleOutcome(
         read.sender().get(),
-        _ -> {
+        ignored -> {
           deliveredBytes += byteCount;
           if (byteCount >= MIN_SAMPLE_BYTES
               || deliveredBytes - earlierBytes >= MIN_WINDOW_BYTES / 2) {
@@ -187,15 +191,15 @@ public final class ReadThrottle {
           }
           end.complete(true);
         },
-        _ -> end.complete(false));
+        ignored -> end.complete(false));
     loop.handleOutcome(
         end,
-        _ -> {
+        ignored -> {
           timeout.cancel();
           inFlightBytes -= byteCount;
           sendReads();
         },
-        _ -> {});
+        ignored -> {});
   }
 
   /** Records that {@code byteCount} bytes of all reads arrived during one read. */

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.client.blob.FrameRange;
@@ -145,7 +145,7 @@ final class SegmentFinder {
     CompletableFuture<Void> opened =
         CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new));
     return needsBlobs && getListedEpoch() == listedEpoch && !unopenedBlobs.isEmpty()
-        ? opened.thenCompose(_ -> openBlobs(targetIndexBytes, /* keepsIndexes= */ false))
+        ? opened.thenCompose(ignored -> openBlobs(targetIndexBytes, /* keepsIndexes= */ false))
         : opened;
   }
 
@@ -212,7 +212,11 @@ final class SegmentFinder {
     EpochSegment lastSegment = segmentsOfBlob.get(segmentsOfBlob.size() - 1);
     return fetcher
         .readFrames(
-            getBlob(lastSegment.blob.getBlobId()), ranges, _ -> true, firstEpoch, lastSegment.epoch)
+            getBlob(lastSegment.blob.getBlobId()),
+            ranges,
+            index -> true,
+            firstEpoch,
+            lastSegment.epoch)
         .thenAccept(
             frames -> {
               try {

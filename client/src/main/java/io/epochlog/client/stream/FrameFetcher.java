@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import io.epochlog.client.blob.FrameRange;
 import io.epochlog.core.id.LogId;
@@ -141,7 +141,7 @@ final class FrameFetcher {
               ? context.tailCache().readFrames(blob, ranges)
               : Optional.empty();
       return cachedRead
-          .map(read -> read.exceptionallyCompose(_ -> directRead.get()))
+          .map(read -> read.exceptionallyCompose(ignored -> directRead.get()))
           .orElseGet(directRead)
           .whenComplete(
               context.guardCallback(

@@ -1,4 +1,4 @@
-package io.epochlog.worker.sink.stream;
+package io.epochlog.client.stream;
 
 import static com.google.common.base.Preconditions.checkState;
 
@@ -324,7 +324,7 @@ public final class EpochStream {
     nextVnode = finished.endsEpoch() ? plan.vnodes.start() : finished.vnodes().end();
     slicedRowCount = finished.endsEpoch() ? 0 : slicedRowCount + finished.rowCount();
     if (!retainsFrames(finished) && !plan.blocks.isEmpty()) {
-      prefetcher.releaseBlocks(plan.blocks.getLast().index + 1);
+      prefetcher.releaseBlocks(plan.blocks.get(plan.blocks.size() - 1).index + 1);
     }
     if (finished.endsEpoch()) {
       planBytes -= epochs.remove().estimateMemoryBytes();
