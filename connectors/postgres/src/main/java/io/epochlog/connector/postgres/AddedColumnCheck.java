@@ -58,9 +58,7 @@ final class AddedColumnCheck {
     for (Map.Entry<ColumnMapping, PostgresType> column :
         PostgresType.readTargetTypes(connection, table, columns).entrySet()) {
       FieldEncoder _ = new FieldEncoder(column.getKey(), column.getValue());
-      if (options.isSummed(column.getKey().bufferIndex())) {
-        IncrementWriter.verifySumType(column.getKey(), column.getValue());
-      }
+      MergeExpressions.verifyType(column.getKey(), column.getValue(), options);
       missingCount -= column.getKey().bufferIndex() < logColumnCount ? 1 : 0;
     }
     String sql = "SELECT max(relnatts) FROM pg_class WHERE oid = to_regclass(?)";

@@ -59,6 +59,47 @@ record KeyedTarget(
     return columns.stream().filter(column -> !keyColumns.contains(column)).toList();
   }
 
+  /** Throws {@code REJECTED} if the table could hold several rows for a group with a null. */
+  void verifyNullableKeys(SqlSinkOptions options) throws SQLException, SinkException {
+    List<ColumnMapping> nullableColumns = listNullableKeyColumns(options);
+    // Older catalogs have no column indnullsnotdistinct.
+    String sql =
+        """
+        SELECT FROM pg_index, LATERAL (SELECT array_agg(attname::text) AS names FROM pg_attribute
+          WHERE attrelid = indrelid AND attnum = ANY ((indkey::int2[])[0:indnkeyatts - 1])) part
+        WHERE indrelid = to_regclass(?) AND indisunique AND indisvalid AND indpred IS NULL
+          AND (to_jsonb(pg_index) ->> 'indnullsnotdistinct')::boolean AND names @> ?::text[] AND indnkeyatts = ?
+        """;
+    if (!nullableColumns.isEmpty()
+        && Statements.queryRows(
+                connection,
+                sql,
+                _ -> true,
+                name.toString(),
+                ColumnMapping.listTargetNames(keyColumns).toArray(String[]::new),
+                keyColumns.size())
+            .isEmpty()) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          ("the group column %3$s can be null, and the unique index of table %1$s treats nulls as distinct;"
+                  + " declare the column NOT NULL or, from PostgreSQL %4$d on, run: CREATE UNIQUE INDEX ON %1$s (%2$s) NULLS NOT DISTINCT")
+              .formatted(
+                  name,
+                  ColumnMapping.joinNames(keyColumns),
+                  nullableColumns.getFirst().getSqlName(),
+                  UniqueKey.NULLS_NOT_DISTINCT_VERSION),
+          null);
+    }
+  }
+
+  /** Returns the key columns in which the sink may store a null. */
+  List<ColumnMapping> listNullableKeyColumns(SqlSinkOptions options) {
+    return keyColumns.stream()
+        .filter(
+            column -> options.isNullableKey(column.bufferIndex()) && !column.target().isNotNull())
+        .toList();
+  }
+
   /** Returns the key columns in which different values of the log can be equal. */
   List<ColumnMapping> listInexactKeyColumns() throws SinkException {
     List<ColumnMapping> inexactColumns = new ArrayList<>();

@@ -42,6 +42,10 @@ record PostgresOptions(
   private static final Set<String> SYSTEM_COLUMNS =
       Set.of("tableoid", "xmin", "cmin", "xmax", "cmax", "ctid");
   private static final int DEFAULT_MAX_CONNECTIONS = 16;
+
+  /** Sink tasks whose transactions are serialized only read and combine in parallel. */
+  private static final int DEFAULT_SERIALIZED_CONNECTIONS = 4;
+
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration DEFAULT_LOCK_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_IDENTIFIER_BYTES = 63;
@@ -66,7 +70,12 @@ record PostgresOptions(
         urls,
         options.findString("user").orElse(null),
         options.findSecretVariable("password_env").orElse(null),
-        (int) options.getLong("max_connections", DEFAULT_MAX_CONNECTIONS, 1, 10_000),
+        (int)
+            options.getLong(
+                "max_connections",
+                sql.spansVnodes() ? DEFAULT_SERIALIZED_CONNECTIONS : DEFAULT_MAX_CONNECTIONS,
+                1,
+                10_000),
         parseTimeout(options, "timeout", DEFAULT_TIMEOUT),
         parseTimeout(options, "lock_timeout", DEFAULT_LOCK_TIMEOUT),
         sql);

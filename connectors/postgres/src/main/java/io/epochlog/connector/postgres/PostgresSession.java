@@ -37,7 +37,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -193,22 +192,31 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public String getTypeName(ColumnType type, boolean isSummed) {
+    if (!isSummed) {
+      return PostgresType.getName(type);
+    }
     return switch (type.kind()) {
-      case BOOLEAN -> "boolean";
-      case INT8, INT16 -> isSummed ? "bigint" : "smallint";
-      case INT32 -> isSummed ? "bigint" : "integer";
-      case INT64 -> "bigint";
-      case FLOAT32 -> isSummed ? "numeric" : "real";
-      case FLOAT64 -> isSummed ? "numeric" : "double precision";
-      case DECIMAL ->
-          isSummed ? "numeric" : "numeric(%d,%d)".formatted(type.precision(), type.scale());
-      case STRING -> "text";
-      case BYTES -> "bytea";
-      case UUID -> "uuid";
-      case DATE -> "date";
-      case TIMESTAMP -> "timestamptz";
-      case JSON -> "jsonb";
+      case INT8, INT16, INT32, INT64 -> "bigint";
+      default -> getWideSumTypeName();
     };
+  }
+
+  @Override
+  public String getWideSumTypeName() {
+    return "numeric";
+  }
+
+  @Override
+  public String getNullableKeyConstraint() throws SQLException, SinkException {
+    int version = requireNonNull(connection).getMetaData().getDatabaseMajorVersion();
+    if (version < UniqueKey.NULLS_NOT_DISTINCT_VERSION) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "a GROUP BY column can be null, which needs PostgreSQL %d, but the server has version %d; create table %s with a primary key on the group columns, and exclude nulls with WHERE"
+              .formatted(UniqueKey.NULLS_NOT_DISTINCT_VERSION, version, options.sql().table()),
+          null);
+    }
+    return "UNIQUE NULLS NOT DISTINCT";
   }
 
   @Override
@@ -236,14 +244,16 @@ final class PostgresSession implements SqlSession {
           : copy::copyRows;
     }
     KeyedTarget target = KeyedTarget.readTarget(opened, channel, table, columns, sqlOptions);
-    RowWriter writer =
+    target.verifyNullableKeys(sqlOptions);
+    KeyedWriter writer =
         sqlOptions.mode() == WriteMode.UPSERT
             ? new UpsertWriter(target, sqlOptions, guard)
-            : new IncrementWriter(target, sqlOptions, guard, prologue);
+            : new AggregateWriter(
+                target, sqlOptions, guard, prologue, /* checksKeyOrder= */ rules != null);
     hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
-    if (rules != null && !mergesKeys && writer instanceof UpsertWriter upserts) {
-      positionColumns = upserts.findPositionColumns();
+    if (rules != null && !mergesKeys) {
+      positionColumns = writer.findPositionColumns();
     }
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
       return LegacyKeyCheck.wrapWriter(writer, target);
@@ -369,7 +379,10 @@ final class PostgresSession implements SqlSession {
     TransactionStart start =
         requireNonNull(prologue)
             .executeStatements(
-                progressUpdate, hazards.transactionLock().buildLockCalls(claim.sinkId()));
+                progressUpdate,
+                options.sql().spansVnodes()
+                    ? TransactionLock.buildTableLockCall(table)
+                    : hazards.transactionLock().buildLockCalls(claim.sinkId()));
     mayQuoteRows = true;
     return start;
   }

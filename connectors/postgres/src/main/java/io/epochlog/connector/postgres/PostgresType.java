@@ -74,6 +74,25 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
     return types;
   }
 
+  /** Returns the SQL type that holds every value of {@code type}. */
+  static String getName(ColumnType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> "boolean";
+      case INT8, INT16 -> "smallint";
+      case INT32 -> "integer";
+      case INT64 -> "bigint";
+      case FLOAT32 -> "real";
+      case FLOAT64 -> "double precision";
+      case DECIMAL -> "numeric(%d,%d)".formatted(type.precision(), type.scale());
+      case STRING -> "text";
+      case BYTES -> "bytea";
+      case UUID -> "uuid";
+      case DATE -> "date";
+      case TIMESTAMP -> "timestamptz";
+      case JSON -> "jsonb";
+    };
+  }
+
   boolean isText() {
     return TEXT_FUNCTIONS.contains(receiveFunction);
   }
@@ -106,8 +125,17 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
     };
   }
 
-  boolean isFloatingPoint() {
-    return receiveFunction.startsWith("float");
+  boolean isExactNumber() {
+    return receiveFunction.matches("int[248]recv|numeric_recv");
+  }
+
+  /** Returns whether values of {@code source} keep their order in this type, under collation C. */
+  boolean keepsOrder(ColumnType source) {
+    return switch (source.kind()) {
+      case STRING -> receiveFunction.equals("textrecv") || receiveFunction.equals("varcharrecv");
+      case JSON -> false;
+      default -> !isText();
+    };
   }
 
   /** Returns the length limit of varchar or char, in characters. */

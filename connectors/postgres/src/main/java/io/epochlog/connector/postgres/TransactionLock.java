@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.id.SinkId;
 import java.time.Duration;
 
@@ -17,10 +18,23 @@ final class TransactionLock {
   private static final long MAX_PERIOD_NANOS = Duration.ofHours(4).toNanos();
   private static final int PERIOD_GROWTH_FACTOR = 4;
 
+  /** The first key of the advisory locks on target tables: "eplg" in ASCII. */
+  private static final int TABLE_LOCK_CLASS = 0x65706c67;
+
   private long deadlockNanos;
 
   /** How long the flag is held after the last deadlock, or 0 before the first. */
   private long periodNanos;
+
+  /**
+   * Returns the expression that serializes the transactions of all sinks whose groups in {@code
+   * table} span vnodes. A frequent group would serialize them too, but with deadlocks. The server
+   * grants the lock in the order of the requests.
+   */
+  static String buildTableLockCall(TableName table) {
+    return "pg_advisory_xact_lock(%d, %s::oid::integer)"
+        .formatted(TABLE_LOCK_CLASS, TransactionPrologue.buildRegclass(table));
+  }
 
   synchronized void recordDeadlock() {
     long nowNanos = System.nanoTime();

@@ -9,12 +9,16 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.StringJoiner;
 
 /**
  * How a table's unique index compares keys. A plain {@code =} can differ from it: that uses the
  * column's collation, and only the operators on the search path.
  */
 record UniqueKey(List<Part> parts) {
+  /** The first server version whose unique indexes can treat nulls as equal. */
+  static final int NULLS_NOT_DISTINCT_VERSION = 15;
+
   /** Of several indexes on the same columns, it selects the one that merges the most keys. */
   private static final String INDEX_SQL =
       """
@@ -96,6 +100,28 @@ record UniqueKey(List<Part> parts) {
         .filter(part -> part.name().equals(columnName))
         .map(Part::collateClause)
         .collect(joining());
+  }
+
+  /**
+   * Is {@link #buildMatch} for the changes that have a null in one of {@code nullableNames}. The
+   * server can use the index for it, but no hash or merge join.
+   */
+  String buildNullMatch(List<String> nullableNames) {
+    StringJoiner match = new StringJoiner(" AND ");
+    StringJoiner hasNull = new StringJoiner(" OR ", "(", ")");
+    for (Part part : parts) {
+      String stored = "target." + TableName.quoteIdentifier(part.name());
+      String staged = "epochlog_change." + TableName.quoteIdentifier(part.name());
+      if (nullableNames.contains(part.name())) {
+        match.add(
+            "(%s OR %s IS NULL AND %s IS NULL)"
+                .formatted(part.buildMatch(stored, staged), stored, staged));
+        hasNull.add(staged + " IS NULL");
+      } else {
+        match.add(part.buildMatch(stored, staged));
+      }
+    }
+    return match + " AND " + hasNull;
   }
 
   /** Returns the condition that the rows {@code target} and {@code epochlog_change} share a key. */

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * again is deleted too, so that the table's other columns end up the same wherever the batch
  * boundaries fall.
  */
-final class UpsertWriter implements RowWriter {
+final class UpsertWriter implements KeyedWriter {
   /**
    * Finds the insert triggers that an update may not run in the same way. The bits of tgtype are 1
    * for each row, 2 for BEFORE, 4 for INSERT and 16 for UPDATE.
@@ -63,7 +63,8 @@ final class UpsertWriter implements RowWriter {
     pruner.verifyPrivileges(buildInsertSql(buildLastRowsQuery()));
   }
 
-  Optional<PositionColumns> findPositionColumns() {
+  @Override
+  public Optional<PositionColumns> findPositionColumns() {
     return Optional.ofNullable(positions);
   }
 

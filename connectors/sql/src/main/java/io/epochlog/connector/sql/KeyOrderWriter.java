@@ -8,6 +8,7 @@ import io.epochlog.connector.sql.PositionTable.Header;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Passes rows on to an upsert only if the log orders each after its key's last row. It first writes
@@ -24,13 +26,17 @@ import java.util.function.Supplier;
  * <p>Two concurrent transactions with one key meet at its entry in the position table if both
  * record it. Otherwise they meet at its row in the target, and the later one reads the position
  * table after it has waited there.
+ *
+ * @param lastValueColumns the columns of an aggregation that depend on the order; empty for an
+ *     upsert
  */
 record KeyOrderWriter(
     RowWriter upserts,
     Connection connection,
     KeyPositions positions,
     KeyDigests digests,
-    Supplier<KeyOrderRule> rules)
+    Supplier<KeyOrderRule> rules,
+    BitSet lastValueColumns)
     implements RowWriter {
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
@@ -47,7 +53,16 @@ record KeyOrderWriter(
     }
     Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
     int[] appliedRows = new MovedKeyFilter(positions, digests, rule).selectRows(rows, rowIndexes);
-    if (appliedRows.length > 0) {
+    if (appliedRows.length < rowIndexes.length && !lastValueColumns.isEmpty()) {
+      if (rows.isCombined()) {
+        throw new RejectedRowException("an outdated change needs its original rows");
+      }
+      // An outdated row still counts in the other aggregates.
+      upserts.writeRows(
+          rows.copyRows(
+              rowIndexes, row -> Arrays.binarySearch(appliedRows, row) < 0, lastValueColumns),
+          IntStream.range(0, rowIndexes.length).toArray());
+    } else if (appliedRows.length > 0) {
       upserts.writeRows(rows, appliedRows);
     }
   }
@@ -56,7 +71,10 @@ record KeyOrderWriter(
   public Optional<RowWriter> findFallback(SQLException error) {
     return upserts
         .findFallback(error)
-        .map(fallback -> new KeyOrderWriter(fallback, connection, positions, digests, rules));
+        .map(
+            fallback ->
+                new KeyOrderWriter(
+                    fallback, connection, positions, digests, rules, lastValueColumns));
   }
 
   /** Returns false if a key has a stored position in another vnode within {@code epochs}. */

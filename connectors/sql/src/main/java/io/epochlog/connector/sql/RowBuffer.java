@@ -13,8 +13,10 @@ import io.epochlog.core.schema.Schema;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows of any number of epochs that await one bulk write, with their log positions as columns. */
@@ -132,6 +134,21 @@ public final class RowBuffer {
         firstRow,
         rows.getRowCount(),
         batch.getEpoch().value());
+  }
+
+  /**
+   * Copies uncombined rows, with null in {@code omittedColumns} where {@code omitsValues} holds.
+   */
+  RowBuffer copyRows(int[] rowIndexes, IntPredicate omitsValues, BitSet omittedColumns) {
+    RowBuffer copy = new RowBuffer(rows.getSchema());
+    RowBatch decoded = new RowBatch(rows.getSchema());
+    for (int row : rowIndexes) {
+      RowCodec.decodeRow(
+          RowCodec.encodeRow(this, row, omitsValues.test(row) ? omittedColumns : new BitSet()),
+          decoded);
+      copy.appendRows(decoded);
+    }
+    return copy;
   }
 
   /** Adds the vnodes and sequences of the rows without metadata, and returns the first of those. */

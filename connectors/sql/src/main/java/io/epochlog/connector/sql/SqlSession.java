@@ -70,6 +70,16 @@ public interface SqlSession {
   /** Returns the SQL type with which a column of {@code type}, or of its sums, is created. */
   String getTypeName(ColumnType type, boolean isSummed);
 
+  /** Returns the SQL type of a sum of integers that may exceed 64 bits. */
+  String getWideSumTypeName();
+
+  /**
+   * Returns the keywords of a table constraint on group columns that can be null.
+   *
+   * @throws SinkException of kind {@code REJECTED} if the database has none
+   */
+  String getNullableKeyConstraint() throws SQLException, SinkException;
+
   /**
    * Creates the writer of the sink's mode.
    *

@@ -1,5 +1,7 @@
 package io.epochlog.connector.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
@@ -22,8 +24,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A sink whose properties follow from its {@link SqlSinkOptions}. */
 public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
@@ -57,7 +57,7 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
   @Override
   default boolean requiresKeyOrder() {
     SqlSinkOptions options = getSqlOptions();
-    return (options.mode() == WriteMode.UPSERT && !options.keyOrder().hasVersion())
+    return (options.keepsLastRow() && !options.keyOrder().hasVersion())
         || (options.mode() != WriteMode.APPEND && options.shardCount() > 1);
   }
 
@@ -87,11 +87,7 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
         options.mode() == WriteMode.UPSERT
             ? new CombiningRule.Upsert(
                 order.hasVersion() ? OptionalInt.of(order.versionIndex()) : OptionalInt.empty())
-            : new CombiningRule.Increment(
-                IntStream.range(0, options.schema().getColumnCount())
-                    .filter(options::isSummed)
-                    .boxed()
-                    .collect(Collectors.toSet())));
+            : requireNonNull(options.aggregation()));
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -194,7 +195,7 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public OptionalLong readSequenceSum() throws SinkException {
     try {
-      return progress == null || options.mode() != WriteMode.UPSERT
+      return progress == null || !options.keepsLastRow()
           ? OptionalLong.empty()
           : OptionalLong.of(progress.readSequenceSum());
     } catch (SQLException e) {
@@ -346,11 +347,15 @@ public final class SqlSinkConnection implements SinkConnection {
     if (rules.get().acceptedEpoch() > 0) {
       positions.startRecordingAllKeys();
     }
-    return new KeyOrderWriter(writer, opened, positions, digests, rules);
+    BitSet lastValueColumns = new BitSet();
+    if (options.isGrouped()) {
+      options.streamLatestValueIndexes().forEach(lastValueColumns::set);
+    }
+    return new KeyOrderWriter(writer, opened, positions, digests, rules, lastValueColumns);
   }
 
   private boolean isSharedWithCheckingSink(SinkTables tables) throws SQLException, SinkException {
-    return options.mode() == WriteMode.UPSERT
+    return options.keepsLastRow()
         && OwnershipChecks.isRecording(claim)
         && KeyPositions.areColumnsUsedByOtherLog(session, tables, requireNonNull(ownership));
   }

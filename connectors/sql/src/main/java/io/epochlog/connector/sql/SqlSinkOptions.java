@@ -1,11 +1,16 @@
 package io.epochlog.connector.sql;
 
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options that every SQL sink takes.
  *
+ * @param aggregation not null exactly in mode increment, which a grouped query also has
+ * @param isGrouped whether {@code aggregation} is that of a query
  * @param progressTable null selects the default table in the target table's schema
  * @param deadLetterTable null if a rejected row stops the sink
  * @param deadLetterForeignKeys the foreign keys whose violations are dead letters
@@ -24,6 +31,8 @@ public record SqlSinkOptions(
     Schema schema,
     TableName table,
     WriteMode mode,
+    @Nullable Aggregation aggregation,
+    boolean isGrouped,
     @Nullable TableName progressTable,
     @Nullable TableName deadLetterTable,
     Set<String> deadLetterForeignKeys,
@@ -38,11 +47,16 @@ public record SqlSinkOptions(
 
   /** Reads the options and validates them against {@code schema}. */
   public static SqlSinkOptions parse(ConnectorOptions options, Schema schema, int shardCount) {
+    Optional<Aggregation> grouping = options.findAggregation();
+    WriteMode mode =
+        options.getEnum("mode", grouping.isPresent() ? WriteMode.INCREMENT : WriteMode.APPEND);
     SqlSinkOptions parsed =
         new SqlSinkOptions(
             schema,
             parseTable(options),
-            options.getEnum("mode", WriteMode.APPEND),
+            mode,
+            mode == WriteMode.INCREMENT ? grouping.orElseGet(() -> createIncrement(schema)) : null,
+            grouping.isPresent(),
             parseProgressTable(options),
             options.findValue("dead_letter_table", TableName::parse).orElse(null),
             Set.copyOf(options.getList("dead_letter_foreign_keys")),
@@ -70,13 +84,60 @@ public record SqlSinkOptions(
 
   /** Returns whether this sink adds up the column at {@code bufferIndex} of a {@link RowBuffer}. */
   public boolean isSummed(int bufferIndex) {
-    return mode == WriteMode.INCREMENT
-        && bufferIndex < schema.getColumnCount()
-        && !isKey(bufferIndex)
-        && switch (schema.getColumn(bufferIndex).type().kind()) {
-          case INT8, INT16, INT32, INT64, FLOAT32, FLOAT64, DECIMAL -> true;
-          default -> false;
-        };
+    return aggregation != null && getMergeFunction(bufferIndex).isAdditive();
+  }
+
+  /** Returns whether this sink keeps the least or greatest value of that column. */
+  public boolean isExtremum(int bufferIndex) {
+    return aggregation != null
+        && (getMergeFunction(bufferIndex) == MergeFunction.MIN
+            || getMergeFunction(bufferIndex) == MergeFunction.MAX);
+  }
+
+  /** Returns how mode increment merges that column. A metadata column keeps its last value. */
+  public MergeFunction getMergeFunction(int bufferIndex) {
+    return bufferIndex < schema.getColumnCount()
+        ? requireNonNull(aggregation).getFunction(bufferIndex)
+        : MergeFunction.LAST;
+  }
+
+  /** Returns the counts that decide whether the sum {@code column} is null, if it can be. */
+  public Optional<Aggregation.SumCounts> findSumCounts(ColumnMapping column) {
+    return isSummed(column.bufferIndex()) && !startsAtZero(column)
+        ? requireNonNull(aggregation).columns().get(column.bufferIndex()).sumCounts()
+        : Optional.empty();
+  }
+
+  /** Returns whether that column is a group column in which null is a group of its own. */
+  public boolean isNullableKey(int bufferIndex) {
+    return aggregation != null && getMergeFunction(bufferIndex) == MergeFunction.NULLABLE_KEY;
+  }
+
+  /**
+   * Returns whether the column at {@code columnIndex} is a count that the query does not select.
+   */
+  boolean isInternal(int columnIndex) {
+    return aggregation != null && aggregation.columns().get(columnIndex).isInternal();
+  }
+
+  /** Returns whether several connections update one group. */
+  public boolean spansVnodes() {
+    return aggregation != null && aggregation.spansVnodes();
+  }
+
+  /** Returns whether a stored value depends on the order of its key's rows, which is checked. */
+  boolean keepsLastRow() {
+    return mode == WriteMode.UPSERT || (isGrouped && hasLatestValueColumn());
+  }
+
+  private static Aggregation createIncrement(Schema schema) {
+    return Aggregation.createIncrement(
+        schema,
+        index ->
+            switch (schema.getColumn(index).type().kind()) {
+              case INT8, INT16, INT32, INT64, FLOAT32, FLOAT64, DECIMAL -> true;
+              default -> false;
+            });
   }
 
   /** Returns {@link KeyOrderOptions#formatSignature}, or an empty string without versions. */
@@ -104,13 +165,22 @@ public record SqlSinkOptions(
    */
   public boolean needsKeyTable(List<ColumnMapping> inexactKeyColumns) throws SinkException {
     boolean mergesKeys = mergesKeys(inexactKeyColumns);
-    if (mergesKeys && shardCount > 1) {
+    // A key table has no null keys.
+    boolean ordersNullKeys =
+        hasLatestValueColumn()
+            && Arrays.stream(schema.getKeyIndexes()).anyMatch(this::isNullableKey);
+    if (mergesKeys && (shardCount > 1 || ordersNullKeys)) {
       throw new SinkException(
           SinkException.Kind.REJECTED,
-          ("table %s treats different values of its key column %s as equal, and those can reach"
-                  + " different shards; give its unique index a type and collation that compare"
+          ("table %s treats different values of its key column %s as equal, and %s;"
+                  + " give its unique index a type and collation that compare"
                   + " exactly, or set normalized_keys: true if the log spells each key in one way")
-              .formatted(table, inexactKeyColumns.getFirst().getSqlName()),
+              .formatted(
+                  table,
+                  inexactKeyColumns.getFirst().getSqlName(),
+                  shardCount > 1
+                      ? "those can reach different shards"
+                      : "last cannot order those in groups that may be null"),
           null);
     }
     return mode == WriteMode.UPSERT
@@ -133,7 +203,7 @@ public record SqlSinkOptions(
 
   IntStream streamLatestValueIndexes() {
     return IntStream.range(0, schema.getColumnCount())
-        .filter(index -> !isKey(index) && !isSummed(index));
+        .filter(index -> getMergeFunction(index) == MergeFunction.LAST);
   }
 
   /** Returns whether a sum without any value is stored as 0, because its column takes no null. */
@@ -164,6 +234,7 @@ public record SqlSinkOptions(
       throw new InvalidOptionException("mode", "modes upsert and increment require schema.key");
     }
     if (mode == WriteMode.INCREMENT
+        && !isGrouped
         && IntStream.range(0, schema.getColumnCount()).noneMatch(this::isSummed)) {
       throw new InvalidOptionException(
           "mode", "mode increment requires a numeric column outside schema.key");

@@ -2,7 +2,9 @@ package io.epochlog.connector.sql;
 
 import static java.util.stream.Collectors.joining;
 
+import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.schema.ColumnType;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -55,7 +57,10 @@ public final class TableCatalog {
     }
   }
 
-  /** Creates the target table, or adds the columns from {@code initialColumnCount} on. */
+  /**
+   * Creates the target table, or adds internal columns and those from {@code initialColumnCount}
+   * on.
+   */
   void prepareTarget(TableName table, int initialColumnCount, boolean hasCommittedRows)
       throws SQLException, SinkException {
     if (hasCommittedRows && !hasTable(table)) {
@@ -64,9 +69,13 @@ public final class TableCatalog {
                   .formatted(table)
               + " an empty one to continue without those rows");
     }
-    createTableIfMissing(table, buildCreateTargetSql(table));
-    for (int index = initialColumnCount; index < options.schema().getColumnCount(); index++) {
-      addColumnIfMissing(table, index);
+    if (!hasTable(table)) {
+      createTableIfMissing(table, buildCreateTargetSql(table));
+    }
+    for (int index = 0; index < options.schema().getColumnCount(); index++) {
+      if (index >= initialColumnCount || options.isInternal(index)) {
+        addColumnIfMissing(table, index);
+      }
     }
   }
 
@@ -132,17 +141,23 @@ public final class TableCatalog {
     }
   }
 
-  private String buildCreateTargetSql(TableName table) {
+  private String buildCreateTargetSql(TableName table) throws SQLException, SinkException {
     List<String> definitions = new ArrayList<>();
     int columnCount = options.schema().getColumnCount();
     for (int index = 0; index < columnCount + RowBuffer.OPERATION_INDEX; index++) {
-      definitions.add(defineColumn(index) + (options.isKey(index) ? " NOT NULL" : ""));
+      definitions.add(
+          defineColumn(index)
+              + (options.isKey(index) && !options.isNullableKey(index) ? " NOT NULL" : ""));
     }
     if (options.mode() != WriteMode.APPEND) {
+      String constraint =
+          Arrays.stream(options.schema().getKeyIndexes()).anyMatch(options::isNullableKey)
+              ? session.getNullableKeyConstraint()
+              : "PRIMARY KEY";
       definitions.add(
           Arrays.stream(options.schema().getKeyIndexes())
               .mapToObj(index -> TableName.quoteIdentifier(matcher.getTargetName(index)))
-              .collect(joining(", ", "PRIMARY KEY (", ")")));
+              .collect(joining(", ", constraint + " (", ")")));
     }
     return "CREATE TABLE %s (%s)".formatted(table, String.join(", ", definitions));
   }
@@ -152,9 +167,16 @@ public final class TableCatalog {
   }
 
   private String defineColumn(int index) {
+    ColumnType type = matcher.getSource(index).type();
+    boolean isWideSum =
+        options.isGrouped()
+            && type.equals(ColumnType.INT64)
+            && options.getMergeFunction(index) == MergeFunction.SUM;
     return TableName.quoteIdentifier(matcher.getTargetName(index))
         + " "
-        + session.getTypeName(matcher.getSource(index).type(), options.isSummed(index));
+        + (isWideSum
+            ? session.getWideSumTypeName()
+            : session.getTypeName(type, options.isSummed(index)));
   }
 
   private static SinkException createRejection(String message) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -200,7 +199,7 @@ final class TargetTable {
     Optional<SQLException> error = tryWithFallback(rows, rowIndexes);
     return error.filter(session::isRowError).isPresent() && canOmitValues(rows, rowIndexes)
         ? tryWithFallback(
-            copyWithoutUnusedValues(rows, rowIndexes),
+            rows.copyRows(rowIndexes, rows::isRetraction, unusedColumns),
             IntStream.range(0, rowIndexes.length).toArray())
         : error;
   }
@@ -215,18 +214,6 @@ final class TargetTable {
             .anyMatch(
                 row ->
                     unusedColumns.stream().anyMatch(index -> !rows.getColumn(index).isNull(row)));
-  }
-
-  private RowBuffer copyWithoutUnusedValues(RowBuffer rows, int[] rowIndexes) {
-    RowBuffer copy = new RowBuffer(rows.getRows().getSchema());
-    RowBatch decoded = new RowBatch(rows.getRows().getSchema());
-    for (int row : rowIndexes) {
-      RowCodec.decodeRow(
-          RowCodec.encodeRow(rows, row, rows.isRetraction(row) ? unusedColumns : new BitSet()),
-          decoded);
-      copy.appendRows(decoded);
-    }
-    return copy;
   }
 
   private Optional<SQLException> tryWithFallback(RowBuffer rows, int[] rowIndexes)

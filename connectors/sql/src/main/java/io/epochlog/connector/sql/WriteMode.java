@@ -6,6 +6,6 @@ public enum WriteMode {
   APPEND,
   /** Keeps the latest row of each key, and deletes the key on a retraction. */
   UPSERT,
-  /** Adds numeric columns to the row of each key, and subtracts them on a retraction. */
+  /** Merges each row into the aggregates of its key. A query with GROUP BY has this mode too. */
   INCREMENT
 }

@@ -84,6 +84,7 @@ final class SqliteRowWriter implements RowWriter {
     converters = columns.stream().map(SqliteValues::new).toArray(SqliteValues[]::new);
     addFunction = new ExactAddFunction(converters);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, addFunction);
+    org.sqlite.Function.create(connection, CompareFunction.NAME, new CompareFunction(columns));
     rowIdIndex =
         Iterables.indexOf(columns, column -> column.target().name().equals(table.rowIdColumn()));
     floatKeyIndexes =
@@ -91,6 +92,7 @@ final class SqliteRowWriter implements RowWriter {
             .filter(
                 column ->
                     options.mode() != WriteMode.APPEND
+                        && !options.isGrouped()
                         && column.source().type().kind() == ColumnType.Kind.FLOAT32)
             .mapToInt(columns::indexOf)
             .toArray();
@@ -344,7 +346,7 @@ final class SqliteRowWriter implements RowWriter {
 
   private String joinNewValues() {
     return columns.stream()
-        .map(column -> buildNewValue(column, options.startsAtZero(column) ? "0" : "NULL"))
+        .map(new ValueExpressions(columns, options, /* hasStoredRow= */ false)::buildValue)
         .collect(joining(", "));
   }
 
@@ -377,39 +379,15 @@ final class SqliteRowWriter implements RowWriter {
 
   /** An upsert would check the table's constraints against the delta and not only the sum. */
   private String buildUpdateSql() {
+    ValueExpressions values = new ValueExpressions(columns, options, /* hasStoredRow= */ true);
     String assignments =
         columns.stream()
             // An upsert of only key columns assigns those.
             .filter(column -> !keyColumns.contains(column) || columns.size() == keyColumns.size())
-            .map(column -> column.getSqlName() + " = " + buildNewValue(column, column.getSqlName()))
+            .map(column -> column.getSqlName() + " = " + values.buildValue(column))
             .collect(joining(", "));
     return "UPDATE %s %s SET %s%s"
         .formatted(getConflictClause(), table.name(), assignments, buildWriteFilter());
-  }
-
-  private String buildNewValue(ColumnMapping column, String storedValue) {
-    int index = columns.indexOf(column);
-    String value = "?" + (index + 1);
-    String sign = "?" + (columns.size() + 1);
-    if (options.mode() != WriteMode.INCREMENT
-        || keyColumns.contains(column)
-        || column.bufferIndex() >= options.schema().getColumnCount()) {
-      return value;
-    }
-    if (!options.isSummed(column.bufferIndex())) {
-      return "coalesce(iif(%s > 0, %s, NULL), %s)".formatted(sign, value, storedValue);
-    }
-    String sum =
-        "%s(%s, %s, %s, %d)".formatted(ExactAddFunction.NAME, storedValue, value, sign, index);
-    // A sum that SQLite keeps an integer is exact, and needs no call into Java.
-    String integerCase =
-        """
-        WHEN typeof(%1$s) = 'integer' AND typeof(%2$s) = 'integer'
-          AND typeof(%1$s + %2$s * %3$s) = 'integer' THEN %1$s + %2$s * %3$s
-        """
-            .formatted("coalesce(" + storedValue + ", 0)", value, sign);
-    return "CASE WHEN %s IS NULL THEN %s %s ELSE %s END"
-        .formatted(value, storedValue, integerCase, sum);
   }
 
   private String buildWriteFilter() {
@@ -417,7 +395,7 @@ final class SqliteRowWriter implements RowWriter {
   }
 
   private String buildKeyFilter() {
-    return " WHERE " + joinKeyColumns("%s = ?%d%s", " AND ");
+    return " WHERE " + joinKeyColumns(options.isGrouped() ? "%s IS ?%d%s" : "%s = ?%d%s", " AND ");
   }
 
   /**

@@ -213,11 +213,22 @@ final class SqliteSession implements SqlSession {
     return switch (type.kind()) {
       case BOOLEAN, INT8, INT16, INT32, INT64 -> "INTEGER";
       // Without an affinity, the column can keep a sum that no REAL holds.
-      case FLOAT32, FLOAT64 -> isSummed ? "" : "REAL";
+      case FLOAT32, FLOAT64 -> isSummed ? getWideSumTypeName() : "REAL";
       case BYTES -> "BLOB";
       // A numeric affinity would round a decimal to binary floating point.
       case DECIMAL, STRING, UUID, DATE, TIMESTAMP, JSON -> "TEXT";
     };
+  }
+
+  @Override
+  public String getWideSumTypeName() {
+    return "";
+  }
+
+  /** The index admits equal keys with a null, but the only writer inserts no key that exists. */
+  @Override
+  public String getNullableKeyConstraint() {
+    return "UNIQUE";
   }
 
   @Override

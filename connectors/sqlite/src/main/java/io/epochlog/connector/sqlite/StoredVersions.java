@@ -3,6 +3,7 @@ package io.epochlog.connector.sqlite;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.core.row.ColumnVector;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
@@ -23,6 +24,10 @@ final class StoredVersions {
 
   private StoredVersions() {}
 
+  static Instant parseTimestamp(String text) {
+    return OffsetDateTime.parse(text.replace(' ', 'T'), TIMESTAMP_FORMAT).toInstant();
+  }
+
   /** Returns whether the table's value {@code stored} is above the version of {@code row}. */
   static boolean isNewer(Object stored, ColumnVector versions, int row)
       throws RejectedRowException {
@@ -33,10 +38,7 @@ final class StoredVersions {
     try {
       return switch (versions.getDefinition().type().kind()) {
         case DATE -> LocalDate.parse(text).isAfter(versions.getDate(row));
-        case TIMESTAMP ->
-            OffsetDateTime.parse(text.replace(' ', 'T'), TIMESTAMP_FORMAT)
-                .toInstant()
-                .isAfter(versions.getTimestamp(row));
+        case TIMESTAMP -> parseTimestamp(text).isAfter(versions.getTimestamp(row));
         // The table may hold a float's exact value or its shortest decimal form.
         case FLOAT32 -> Float.parseFloat(text) > versions.getFloat(row);
         case FLOAT64 -> Double.parseDouble(text) > versions.getDouble(row);

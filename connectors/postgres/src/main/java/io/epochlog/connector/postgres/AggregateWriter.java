@@ -1,14 +1,13 @@
 package io.epochlog.connector.postgres;
 
-import static io.epochlog.connector.postgres.StagingTable.IS_RETRACTION;
 import static io.epochlog.connector.postgres.StagingTable.ROW_INDEX;
 import static java.util.stream.Collectors.joining;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.PositionColumns;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
-import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
@@ -18,14 +17,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages rows, reduces them to one delta per key, and adds those to the target. Combined changes
- * need no reduction, unless a key is in several vnodes or the table treats different keys as equal.
+ * Stages rows, reduces them to one partial aggregate per key, and merges those into the target.
+ * Combined changes need no reduction, unless a key is in several vnodes or the table treats
+ * different keys as equal.
  */
-final class IncrementWriter implements RowWriter {
+final class AggregateWriter implements KeyedWriter {
   private static final String OUT_OF_RANGE_STATE = "22003";
 
   /**
@@ -49,20 +49,24 @@ final class IncrementWriter implements RowWriter {
   private final PartitionPruner pruner;
   private final TableGuard guard;
   private final TransactionPrologue prologue;
+  private final MergeExpressions expressions;
+  private final @Nullable PostgresPositionColumns positions;
   private final Merge generalMerge;
   private @Nullable Merge directMerge;
   private @Nullable Merge unreducedMerge;
 
-  /** The SQL for a staging table without retractions, and for one with them. */
-  private record Merge(String insertionsSql, String changesSql) {
-    Merge(Function<Boolean, String> buildSql) {
-      this(buildSql.apply(false), buildSql.apply(true));
-    }
+  /** A statement that merges the staged rows. */
+  private interface Merge {
+    String buildSql(boolean hasRetractions);
   }
 
   /** Creates the staging table. */
-  IncrementWriter(
-      KeyedTarget target, SqlSinkOptions options, TableGuard guard, TransactionPrologue prologue)
+  AggregateWriter(
+      KeyedTarget target,
+      SqlSinkOptions options,
+      TableGuard guard,
+      TransactionPrologue prologue,
+      boolean checksKeyOrder)
       throws SQLException, SinkException {
     this.guard = guard;
     this.connection = target.connection();
@@ -72,14 +76,18 @@ final class IncrementWriter implements RowWriter {
     columns = target.columns();
     keyColumns = target.keyColumns();
     sumColumns = columns.stream().filter(column -> options.isSummed(column.bufferIndex())).toList();
-    for (ColumnMapping column : sumColumns) {
-      verifySumType(column, target.getType(column));
+    for (ColumnMapping column : columns) {
+      MergeExpressions.verifyType(column, target.getType(column), options);
     }
+    expressions = new MergeExpressions(target, options);
     staging = target.createStagingTable("epochlog_staging", columns);
-    generalMerge =
-        new Merge(hasRetractions -> buildIncrementSql(buildDeltaQuery(hasRetractions), "true"));
-    directMerge =
-        new Merge(hasRetractions -> buildDirectIncrementSql(buildDeltaQuery(hasRetractions)));
+    positions =
+        PositionColumns.Names.findNames(columns, options)
+            .filter(_ -> target.listNullableKeyColumns(options).isEmpty())
+            .map(names -> new PostgresPositionColumns(target, guard, staging, names))
+            .orElse(null);
+    generalMerge = hasRetractions -> buildMergeSql(buildDeltaQuery(hasRetractions), "true");
+    directMerge = hasRetractions -> buildDirectMergeSql(buildDeltaQuery(hasRetractions));
     String changesQuery =
         "SELECT %s FROM %s WHERE %s ORDER BY %s"
             .formatted(
@@ -87,24 +95,22 @@ final class IncrementWriter implements RowWriter {
                 staging.getName(),
                 ALL_ROWS_FILTER,
                 ColumnMapping.joinNames(keyColumns));
-    unreducedMerge = new Merge(_ -> buildIncrementSql(changesQuery, HAS_NEW_KEYS_SQL));
-    if (options.needsKeyTable(target.listInexactKeyColumns())) {
+    unreducedMerge =
+        target.listNullableKeyColumns(options).isEmpty()
+            ? _ -> buildMergeSql(changesQuery, HAS_NEW_KEYS_SQL)
+            : null;
+    if (checksKeyOrder || options.needsKeyTable(target.listInexactKeyColumns())) {
       // The rollback of a faster merge would undo the key table's changes too.
       directMerge = null;
       unreducedMerge = null;
     }
     pruner = new PartitionPruner(target, guard, staging);
-    pruner.verifyPrivileges(generalMerge.changesSql());
+    pruner.verifyPrivileges(generalMerge.buildSql(/* hasRetractions= */ true));
   }
 
-  static void verifySumType(ColumnMapping column, PostgresType type) throws SinkException {
-    if (type.isFloatingPoint() || type.isText() || type.receiveFunction().equals("boolrecv")) {
-      throw new SinkException(
-          SinkException.Kind.REJECTED,
-          "column %s has type %s, which cannot hold exact sums; use numeric"
-              .formatted(column.getSqlName(), column.target().typeName()),
-          null);
-    }
+  @Override
+  public Optional<PositionColumns> findPositionColumns() {
+    return Optional.ofNullable(positions);
   }
 
   @Override
@@ -146,7 +152,7 @@ final class IncrementWriter implements RowWriter {
   private boolean mergeRows(Merge merge, RowBuffer rows, int[] rowIndexes) throws SQLException {
     staging.stageRows(rows, rowIndexes);
     boolean hasRetractions = Arrays.stream(rowIndexes).anyMatch(rows::isRetraction);
-    String sql = hasRetractions ? merge.changesSql() : merge.insertionsSql();
+    String sql = merge.buildSql(hasRetractions);
     return pruner.executeJoin(sql, PartitionPruner.WRITE_LOCK, this::executeMerge);
   }
 
@@ -154,7 +160,7 @@ final class IncrementWriter implements RowWriter {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       return !statement.execute(sql + ";" + staging.takeClearSql())
-          || Statements.mapRows(statement.getResultSet(), IncrementWriter::readIsApplied)
+          || Statements.mapRows(statement.getResultSet(), AggregateWriter::readIsApplied)
               .getFirst();
     } catch (SQLException e) {
       if (OUT_OF_RANGE_STATE.equals(e.getSQLState())) {
@@ -177,17 +183,18 @@ final class IncrementWriter implements RowWriter {
 
   /**
    * Inserts each key's delta, and adds it on a conflict. That also checks the table's constraints
-   * against the delta, so it can fail where {@link #buildIncrementSql} succeeds. If it succeeds on
-   * a plain table, the result is the same.
+   * against the delta, so it can fail where {@link #buildMergeSql} succeeds. If it succeeds on a
+   * plain table, the result is the same.
    */
-  private String buildDirectIncrementSql(String deltaQuery) {
-    return "INSERT INTO %1$s AS target (%2$s) %3$s ORDER BY %4$s ON CONFLICT (%4$s) DO UPDATE SET %5$s"
+  private String buildDirectMergeSql(String deltaQuery) {
+    return "INSERT INTO %s AS target (%s) SELECT %s FROM (%s) epochlog_change ORDER BY %s %s"
         .formatted(
             target.name(),
             ColumnMapping.joinNames(columns),
+            expressions.buildInitialValues(),
             deltaQuery,
-            ColumnMapping.joinNames(keyColumns),
-            buildAssignments("excluded"));
+            ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "),
+            buildConflictClause());
   }
 
   /**
@@ -197,39 +204,46 @@ final class IncrementWriter implements RowWriter {
    * a trigger has skipped a key or {@code deltaQuery} has repeated one, and whether child tables
    * repeat one.
    */
-  private String buildIncrementSql(String deltaQuery, String insertCondition) {
-    String keyNames = ColumnMapping.joinNames(keyColumns);
+  private String buildMergeSql(String deltaQuery, String insertCondition) {
+    String match = target.key().buildMatch();
+    List<String> nullableNames =
+        ColumnMapping.listTargetNames(target.listNullableKeyColumns(options));
+    String updateSql =
+        "UPDATE %s target SET %s FROM epochlog_change WHERE "
+            .formatted(target.name(), expressions.buildAssignments("epochlog_change"));
+    String nullUpdateSql = "SELECT WHERE false";
+    String newKeyCondition = insertCondition;
+    if (!nullableNames.isEmpty()) {
+      String nullMatch = target.key().buildNullMatch(nullableNames);
+      nullUpdateSql = updateSql + nullMatch + " RETURNING " + ROW_INDEX;
+      newKeyCondition =
+          "epochlog_change.%1$s NOT IN (SELECT %1$s FROM epochlog_null_updated)"
+              .formatted(ROW_INDEX);
+    }
     return """
         WITH epochlog_change AS (%2$s),
-        epochlog_updated AS (UPDATE %1$s target SET %4$s FROM epochlog_change WHERE %5$s RETURNING %6$s),
+        epochlog_updated AS (%4$s RETURNING %6$s),
+        epochlog_null_updated AS (%3$s),
         epochlog_inserted AS (INSERT INTO %1$s AS target (%7$s) SELECT %11$s
           FROM epochlog_change FULL JOIN epochlog_updated target ON %5$s
-          WHERE (%6$s) IS NULL AND %10$s ORDER BY %9$s
-          ON CONFLICT (%3$s) DO UPDATE SET %8$s RETURNING 1)
-        SELECT (SELECT count(*) FROM epochlog_change)
-          > (SELECT count(*) FROM epochlog_updated) + (SELECT count(*) FROM epochlog_inserted),
+          WHERE (%6$s) IS NULL AND %10$s ORDER BY %9$s %8$s RETURNING 1)
+        SELECT (SELECT count(*) FROM epochlog_change) > (SELECT count(*) FROM epochlog_updated)
+            + (SELECT count(*) FROM epochlog_null_updated) + (SELECT count(*) FROM epochlog_inserted),
           CASE WHEN (SELECT relhassubclass AND relkind = 'r' FROM pg_class WHERE oid = %12$s)
             THEN EXISTS (SELECT FROM epochlog_updated GROUP BY %13$s HAVING count(*) > 1) END
         """
         .formatted(
             target.name(),
             deltaQuery,
-            keyNames,
-            buildAssignments("epochlog_change"),
-            target.key().buildMatch(),
+            nullUpdateSql,
+            updateSql + match + " AND " + buildPositionCheck("epochlog_change", match),
+            match,
             ColumnMapping.joinColumns(keyColumns, "target.%s", ", "),
             ColumnMapping.joinNames(columns),
-            buildAssignments("excluded"),
+            buildConflictClause(),
             ColumnMapping.joinColumns(keyColumns, "epochlog_change.%s", ", "),
-            insertCondition,
-            columns.stream()
-                .map(
-                    column ->
-                        (options.startsAtZero(column)
-                                ? "coalesce(epochlog_change.%s, 0)"
-                                : "epochlog_change.%s")
-                            .formatted(column.getSqlName()))
-                .collect(joining(", ")),
+            newKeyCondition,
+            expressions.buildInitialValues(),
             TransactionPrologue.buildRegclass(target.name()),
             keyColumns.stream()
                 .map(
@@ -239,50 +253,23 @@ final class IncrementWriter implements RowWriter {
   }
 
   private String buildDeltaQuery(boolean hasRetractions) {
-    return "SELECT %s FROM %s GROUP BY %s"
+    return "SELECT %1$s, max(%2$s) AS %2$s FROM %3$s GROUP BY %4$s"
         .formatted(
-            columns.stream()
-                .map(column -> buildAggregate(column, hasRetractions))
-                .collect(joining(", ")),
+            expressions.buildReductions(hasRetractions),
+            ROW_INDEX,
             staging.getName(),
             ColumnMapping.joinNames(keyColumns));
   }
 
-  private String buildAggregate(ColumnMapping column, boolean hasRetractions) {
-    String name = column.getSqlName();
-    String aggregate;
-    if (keyColumns.contains(column)) {
-      aggregate = name;
-    } else if (options.isSummed(column.bufferIndex())) {
-      aggregate =
-          hasRetractions
-              ? "sum(CASE WHEN %2$s THEN -%1$s::numeric ELSE %1$s END)"
-                  .formatted(name, IS_RETRACTION)
-              : "sum(" + name + ")";
-    } else {
-      String filter = name + " IS NOT NULL";
-      if (hasRetractions && !isMetadata(column)) {
-        filter += " AND NOT " + IS_RETRACTION;
-      }
-      aggregate =
-          "(array_agg(%s ORDER BY %s DESC) FILTER (WHERE %s))[1]"
-              .formatted(name, ROW_INDEX, filter);
-    }
-    return aggregate + " AS " + column.getSqlName();
+  private String buildConflictClause() {
+    return "ON CONFLICT (%s) DO UPDATE SET %s WHERE %s"
+        .formatted(
+            ColumnMapping.joinNames(keyColumns),
+            expressions.buildAssignments("excluded"),
+            buildPositionCheck("excluded", "true"));
   }
 
-  private String buildAssignments(String source) {
-    return target.listValueColumns().stream()
-        .map(
-            column ->
-                (options.isSummed(column.bufferIndex())
-                        ? "%1$s = coalesce(target.%1$s + %2$s.%1$s, %2$s.%1$s, target.%1$s)"
-                        : "%1$s = coalesce(%2$s.%1$s, target.%1$s)")
-                    .formatted(column.getSqlName(), source))
-        .collect(joining(", "));
-  }
-
-  private boolean isMetadata(ColumnMapping column) {
-    return column.bufferIndex() >= options.schema().getColumnCount();
+  private String buildPositionCheck(String source, String keyMatch) {
+    return positions == null ? "true" : positions.buildCheck(source, keyMatch);
   }
 }

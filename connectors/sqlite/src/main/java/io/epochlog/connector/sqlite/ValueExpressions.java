@@ -1,0 +1,100 @@
+package io.epochlog.connector.sqlite;
+
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.WriteMode;
+import java.util.List;
+
+/**
+ * The SQL for the values that one row leaves in the table. Parameter N is the Nth column, and the
+ * one after those is the row's sign.
+ *
+ * @param hasStoredRow true for an UPDATE, and false for an INSERT
+ */
+record ValueExpressions(List<ColumnMapping> columns, SqlSinkOptions options, boolean hasStoredRow) {
+  String buildValue(ColumnMapping column) {
+    String value = getParameter(column);
+    if (options.mode() != WriteMode.INCREMENT
+        || column.bufferIndex() >= options.schema().getColumnCount()) {
+      return value;
+    }
+    return switch (options.getMergeFunction(column.bufferIndex())) {
+      case KEY, NULLABLE_KEY -> value;
+      case COUNT, SUM -> buildNullableSum(column);
+      case MIN -> buildExtremum(column, "<");
+      case MAX -> buildExtremum(column, ">");
+      case LAST ->
+          "coalesce(iif(%s > 0, %s, NULL), %s)".formatted(getSign(), value, getStoredValue(column));
+    };
+  }
+
+  private String buildNullableSum(ColumnMapping column) {
+    String sum = buildSum(column);
+    return options
+        .findSumCounts(column)
+        .map(
+            counts ->
+                "CASE WHEN %2$s = 0 AND %3$s <> 0 AND CAST(%1$s AS REAL) = 0 THEN NULL ELSE %1$s END"
+                    .formatted(
+                        sum,
+                        buildCount(counts.valueCountIndex()),
+                        buildCount(counts.rowCountIndex())))
+        .orElse(
+            "CASE WHEN %s IS NULL THEN %s ELSE %s END"
+                .formatted(getParameter(column), getStoredValue(column), sum));
+  }
+
+  private String buildCount(int columnIndex) {
+    return "CAST(%s AS INTEGER)".formatted(buildSum(columns.get(columnIndex)));
+  }
+
+  /** Adds null as 0. A sum that SQLite keeps an integer is exact, and needs no call into Java. */
+  private String buildSum(ColumnMapping column) {
+    return """
+        CASE WHEN typeof(%1$s) = 'integer' AND typeof(%2$s) = 'integer'
+          AND typeof(%1$s + %2$s * %3$s) = 'integer' THEN %1$s + %2$s * %3$s
+        ELSE %4$s(%1$s, %2$s, %3$s, %5$d) END
+        """
+        .formatted(
+            "coalesce(" + getStoredValue(column) + ", 0)",
+            getParameter(column),
+            getSign(),
+            ExactAddFunction.NAME,
+            columns.indexOf(column));
+  }
+
+  private String buildExtremum(ColumnMapping column, String operator) {
+    String value = getParameter(column);
+    if (!hasStoredRow) {
+      return value;
+    }
+    String stored = column.getSqlName();
+    String comparison =
+        switch (column.source().type().kind()) {
+          case BYTES -> value + operator + stored;
+          case STRING, JSON, UUID ->
+              "%s %s CAST(%s AS TEXT) COLLATE BINARY".formatted(value, operator, stored);
+          default ->
+              "iif(typeof(%1$s) = 'text' OR typeof(%3$s) = 'text', %4$s(%1$s, %3$s, %5$d) %2$s 0, %1$s %2$s %3$s)"
+                  .formatted(
+                      value, operator, stored, CompareFunction.NAME, columns.indexOf(column));
+        };
+    return "CASE WHEN %1$s IS NULL THEN %2$s WHEN %2$s IS NULL THEN %1$s WHEN %3$s THEN %1$s ELSE %2$s END"
+        .formatted(value, stored, comparison);
+  }
+
+  private String getStoredValue(ColumnMapping column) {
+    if (hasStoredRow) {
+      return column.getSqlName();
+    }
+    return options.startsAtZero(column) ? "0" : "NULL";
+  }
+
+  private String getParameter(ColumnMapping column) {
+    return "?" + (columns.indexOf(column) + 1);
+  }
+
+  private String getSign() {
+    return "?" + (columns.size() + 1);
+  }
+}
