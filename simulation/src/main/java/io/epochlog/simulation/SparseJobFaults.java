@@ -197,6 +197,7 @@ final class SparseJobFaults {
       faults.endFaults();
       runLoad(Duration.ofSeconds(3));
     }
+    new AdoptionRaces(world, cluster, job, this::runLoad).runRaces();
   }
 
   /** One disk at a time, each while no saved row lacks a replica. */

@@ -58,6 +58,7 @@ final class StandbyBlobs {
   private List<String> slowNodeIds = List.of();
   private boolean requested;
   private boolean allocating;
+  private long lastBlobId;
   private @Nullable ScheduledTask cooldown;
 
   /** The suspicion version for which the open blob's successor was last requested, or -1. */
@@ -95,6 +96,7 @@ final class StandbyBlobs {
   private void addStandby(BlobPlacement placement, long suspicionVersion) {
     TargetBlob standby = new TargetBlob(placement, context.uploadOptions.maxSegmentsPerBlob());
     standby.suspicionVersion = suspicionVersion;
+    lastBlobId = Math.max(lastBlobId, placement.getBlobId());
     standbys.add(standby);
     connectToReplicas(standby);
   }
@@ -199,7 +201,10 @@ final class StandbyBlobs {
     Request request =
         Request.newBuilder()
             .setAllocateBlobs(
-                AllocateBlobsRequest.newBuilder().setWriter(writer).addAllConstraints(constraints))
+                AllocateBlobsRequest.newBuilder()
+                    .setWriter(writer)
+                    .setLastBlobId(lastBlobId)
+                    .addAllConstraints(constraints))
             .build();
     loop.handleOutcome(
         context.coordinator.call(request, ALLOCATION_TIMEOUT),

@@ -162,7 +162,23 @@ public final class BlobService {
             .addAllReplicaSets(replicaSets);
     return awaitBlobs(
             replicaSets, allocations.submitCommand(Command.newBuilder().setAllocateBlobs(command)))
-        .thenApply(blobs -> AllocateBlobsResponse.newBuilder().addAllBlobs(blobs).build());
+        .thenApply(
+            blobs ->
+                AllocateBlobsResponse.newBuilder()
+                    .addAllBlobs(describeUndeliveredBlobs(request, vnodes))
+                    .addAllBlobs(blobs)
+                    .build());
+  }
+
+  private List<BlobPlacement> describeUndeliveredBlobs(
+      AllocateBlobsRequest request, VnodeRangeMessage vnodes) {
+    return orphans.listUndeliveredBlobs(request, vnodes).stream()
+        .map(
+            blob ->
+                describeBlob(
+                    blob.getBlobId(),
+                    ReplicaSet.newBuilder().addAllNodeIds(blob.getNodeIdsList()).build()))
+        .toList();
   }
 
   /** Chooses a set for each constraint that can be met. {@link #awaitBlobs} must follow. */

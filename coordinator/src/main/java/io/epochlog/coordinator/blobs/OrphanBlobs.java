@@ -4,13 +4,17 @@ import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * Closes the blobs whose allocation reply was lost. Their writer does not know them, so they would
@@ -24,11 +28,37 @@ final class OrphanBlobs {
   private static final Duration UNUSABLE_TIMEOUT = Duration.ofSeconds(30);
 
   private final Term term;
+
+  /** The blobs that were open and empty at the start of the term. */
+  private final Map<String, List<BlobRecord>> inheritedBlobsByLogId;
+
   private final Map<String, Long> unusableSinceActiveNanos = new HashMap<>();
   private List<BlobRecord> orphans = List.of();
 
   OrphanBlobs(Term term) {
     this.term = term;
+    BlobTable blobs = term.getState().getBlobs();
+    inheritedBlobsByLogId =
+        term.getState().getLogs().stream()
+            .flatMap(log -> blobs.listOpenBlobs(log).stream())
+            .filter(blob -> blob.getCommittedLength() == 0)
+            .collect(Collectors.groupingBy(BlobRecord::getLogId));
+  }
+
+  /** Returns the open blobs of an adopted writer whose allocation reply was lost with a leader. */
+  List<BlobRecord> listUndeliveredBlobs(AllocateBlobsRequest request, VnodeRangeMessage vnodes) {
+    if (!request.hasLastBlobId() || !request.getWriter().hasWorker()) {
+      return List.of();
+    }
+    return inheritedBlobsByLogId.getOrDefault(request.getWriter().getLogId(), List.of()).stream()
+        .filter(blob -> blob.getBlobId() > request.getLastBlobId())
+        .filter(blob -> blob.getGeneration() == request.getWriter().getGeneration())
+        .filter(blob -> blob.getVnodes().equals(vnodes))
+        .flatMap(
+            blob ->
+                Optional.ofNullable(term.getState().getBlobs().findBlob(blob.getBlobId())).stream())
+        .filter(blob -> !blob.getClosed() && blob.getCommittedLength() == 0)
+        .toList();
   }
 
   void findOrphans(List<String> unusableNodeIds) {
