@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -90,6 +91,10 @@ public final class Main implements IVersionProvider {
 
   /** Runs a command and exits. */
   public static void main(String[] arguments) {
+    // A restarted node may have a new IP address. The JVM's defaults cache the old one for 30 s,
+    // and a failed lookup for 10 s. It reads these properties once, at its first lookup.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     if (arguments.length > 0 && arguments[0].equals("status")) {
       ClientWarmUp.startThreads();
     }
