@@ -1,7 +1,10 @@
 package io.epochlog.coordinator;
 
+import com.google.common.collect.ImmutableSortedMap;
+import io.epochlog.coordinator.consensus.Membership;
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.ratis.RatisLog;
+import io.epochlog.coordinator.consensus.storage.GroupConverter;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.core.block.ZstdLibrary;
 import io.epochlog.core.id.NodeId;
@@ -71,12 +74,14 @@ public final class CoordinatorNode implements AutoCloseable {
       Endpoint endpoint =
           runtime.createEndpoint(
               "coordinator", Math.min(MAX_IO_THREAD_COUNT, runtime.getProcessorCount() - 1));
-      Map<NodeId, String> addresses =
-          config.cluster().coordinators().stream()
-              .collect(Collectors.toMap(CoordinatorAddress::id, CoordinatorAddress::rpcAddress));
       log =
           new RatisLog(
-              config.nodeId(), addresses, directory.getPath(), runtime, endpoint, raftOptions);
+              config.nodeId(),
+              getAddresses(config),
+              directory.getPath(),
+              runtime,
+              endpoint,
+              raftOptions);
       Coordinator coordinator =
           new Coordinator(
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
@@ -88,6 +93,21 @@ public final class CoordinatorNode implements AutoCloseable {
       closeResources(directory, runtime, log);
       throw failure;
     }
+  }
+
+  /** Runs {@link GroupConverter} under the data directory's lock, and returns its result. */
+  public static boolean convertDirectory(NodeConfig config) throws IOException {
+    Membership target =
+        new Membership(config.nodeId(), ImmutableSortedMap.copyOf(getAddresses(config)));
+    try (DataDirectory directory =
+        DataDirectory.open(config.dataDirectory(), config.cluster().clusterId(), config.nodeId())) {
+      return GroupConverter.convertDirectory(target, directory.getPath());
+    }
+  }
+
+  private static Map<NodeId, String> getAddresses(NodeConfig config) {
+    return config.cluster().coordinators().stream()
+        .collect(Collectors.toMap(CoordinatorAddress::id, CoordinatorAddress::rpcAddress));
   }
 
   /**
@@ -110,6 +130,11 @@ public final class CoordinatorNode implements AutoCloseable {
             () -> coordinator.handleRequest(request, Unpooled.EMPTY_BUFFER), loop)
         .thenCompose(Function.identity())
         .thenApply(Reply::response);
+  }
+
+  /** Completes once the group keeps its majority after {@link #close}, or after a timeout. */
+  public CompletableFuture<Void> prepareStop() {
+    return log.prepareStop();
   }
 
   /** Passes any leadership on, closes the files and connections, and unlocks the data directory. */

@@ -2,7 +2,9 @@ package io.epochlog.cli.cluster;
 
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.coordinator.CoordinatorNode;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -140,6 +142,26 @@ public final class ClusterCommand extends ClientCommand {
     changeCluster(
         AdminClient::finalizeUpgrade,
         "The cluster is at feature level " + FeatureLevel.LATEST + ".");
+  }
+
+  @Command(
+      name = "convert-coordinator",
+      description = {
+        "Convert a stopped coordinator's data directory to a group with additional members.",
+        "Run it for each former member. It can be repeated after an interruption."
+      })
+  void convertCoordinator(
+      @Parameters(
+              paramLabel = "NODE_FILE",
+              description = "The node.yaml that lists the larger group.")
+          Path nodeFile)
+      throws IOException {
+    NodeConfig config = NodeConfig.readFile(nodeFile);
+    String outcome =
+        CoordinatorNode.convertDirectory(config) ? "is converted to" : "needs no conversion for";
+    printLine(
+        "%s %s the group of %d coordinators, which starts once all of them run."
+            .formatted(config.nodeId(), outcome, config.cluster().coordinators().size()));
   }
 
   @Command(

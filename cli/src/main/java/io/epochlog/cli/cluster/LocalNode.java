@@ -11,6 +11,7 @@ import com.google.common.io.Resources;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.Polling;
+import io.epochlog.coordinator.consensus.election.StopGuard;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.rpc.config.LocalPorts;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalNode {
   static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   static final Duration START_TIMEOUT = Duration.ofMinutes(2);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration STOP_TIMEOUT = StopGuard.TIMEOUT.plusSeconds(15);
   private static final Duration PORT_RELEASE_TIMEOUT = Duration.ofSeconds(2);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
   private static final int LOG_TAIL_BYTES = 2000;

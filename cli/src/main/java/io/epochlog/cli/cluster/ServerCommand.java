@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +54,8 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
               config.nodeId(),
               Role.COORDINATOR,
               node::describeNode,
-              Optional.of(node::answerRequest)));
+              Optional.of(node::answerRequest)),
+          node::prepareStop);
     }
   }
 
@@ -102,7 +104,14 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
 
   /** A started node, and the fatal error that stops it, if one occurs. */
   record RunningNode(
-      AutoCloseable handle, CompletableFuture<Throwable> failure, MonitoredNode queries) {}
+      AutoCloseable handle,
+      CompletableFuture<Throwable> failure,
+      MonitoredNode queries,
+      Supplier<CompletableFuture<?>> prepareStop) {
+    RunningNode(AutoCloseable handle, CompletableFuture<Throwable> failure, MonitoredNode queries) {
+      this(handle, failure, queries, () -> CompletableFuture.completedFuture(null));
+    }
+  }
 
   abstract RunningNode startNode(NodeConfig config) throws IOException;
 
@@ -128,7 +137,9 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
       if (readyFile != null) {
         Files.write(readyFile, new byte[0]);
       }
-      if (CompletableFuture.anyOf(node.failure(), stopSignal).join() instanceof Throwable failure) {
+      CompletableFuture<?> stopPermission = stopSignal.thenCompose(_ -> node.prepareStop().get());
+      if (CompletableFuture.anyOf(node.failure(), stopPermission).join()
+          instanceof Throwable failure) {
         log.error("Stopping after a fatal error", failure);
         throw new CommandException(
             config.nodeId() + " failed: " + ErrorMessages.describeFailure(failure), failure);

@@ -13,7 +13,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 
 /**
- * The members of the group and their addresses. The ids are fixed for the life of the group. The
+ * The members of the group and their addresses. The ids are fixed while the group runs. The
  * addresses are not replicated, so each member's configuration may change them.
  */
 public record Membership(NodeId self, ImmutableSortedMap<NodeId, String> addresses) {

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 
 /**
- * Times one planned change of leader. The successor starts new generations, so a change just after
- * a checkpoint aborts no barrier and makes the sources replay the fewest rows.
+ * Times one planned change of leader. A change just after a checkpoint overlaps the election and
+ * the adoption of the writers with the interval, so that it delays no barrier.
  */
 final class HandoverTimer {
   /** A handover normally ends within this time; see journal/measurements/failover-under-load.md. */

@@ -202,6 +202,11 @@ public final class GroupMonitor {
     return Optional.of(getSession(peer)).filter(this::isConnected).map(PeerSession::getReport);
   }
 
+  /** Returns the time since the last report of {@code peer}. */
+  public synchronized Duration getReportAge(NodeId peer) {
+    return Duration.ofNanos(getSession(peer).getReportAgeNanos(sampler.getActiveNanos()));
+  }
+
   private Reply announceSurvey(Reply reply) {
     long number = surveyNumber;
     return number == 0

@@ -20,6 +20,7 @@ final class PeerSession {
   private MemberReport report = MemberReport.getDefaultInstance();
   private long bootId;
   private long lastSendNanos = NEVER;
+  private long lastReportActiveNanos = NEVER;
   private long lastHeardActiveNanos = NEVER;
   private long lastConnectedActiveNanos = NEVER;
   private long unreportedRoundTripNanos = NO_SAMPLE;
@@ -30,6 +31,7 @@ final class PeerSession {
       bootId = senderBootId;
       report = received;
     }
+    lastReportActiveNanos = activeNanos;
     lastHeardActiveNanos = activeNanos;
     if (received.getHeardIdsList().contains(self.value())) {
       lastConnectedActiveNanos = activeNanos;
@@ -46,7 +48,11 @@ final class PeerSession {
     return report;
   }
 
-  /** Returns the time since any report from the peer. */
+  long getReportAgeNanos(long activeNanos) {
+    return activeNanos - lastReportActiveNanos;
+  }
+
+  /** Returns the time since any report from the peer. After a refusal it exceeds every timeout. */
   long getSilenceNanos(long activeNanos) {
     return activeNanos - lastHeardActiveNanos;
   }

@@ -13,6 +13,7 @@ import io.epochlog.coordinator.consensus.election.LeadershipConfirmer;
 import io.epochlog.coordinator.consensus.election.MemberState;
 import io.epochlog.coordinator.consensus.election.ProcessCpuMeter;
 import io.epochlog.coordinator.consensus.election.RaftEngine;
+import io.epochlog.coordinator.consensus.election.StopGuard;
 import io.epochlog.coordinator.consensus.storage.RaftDirectory;
 import io.epochlog.coordinator.consensus.storage.SnapshotStore;
 import io.epochlog.core.id.NodeId;
@@ -64,6 +65,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration STOP_QUERY_TIMEOUT = Duration.ofMillis(500);
 
   private record Leadership(LeaderSession session, LeadershipConfirmer confirmer) {}
 
@@ -80,6 +82,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final RaftMember member;
   private final GroupJoiner joiner;
   private final GroupMonitor monitor;
+  private final StopGuard stopGuard;
   private final SnapshotScheduler snapshotScheduler;
   private final TaskExecutor submitExecutor;
   private @Nullable ReplicatedStateMachine stateMachine;
@@ -116,6 +119,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             new Engine(),
             new ProcessCpuMeter(runtime.createExecutor("cpu-probe", 1)),
             options.electionTimeout());
+    stopGuard = new StopGuard(membership, loop, runtime.createRandom(), new StopPeers());
     // Replication has its own loop, so that it does not wait for a busy leader.
     ratisPeers = new PeerClient(context, runtime.createEndpoint("raft"));
     transport =
@@ -280,7 +284,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     if (request.getKind() != RaftRequest.Kind.GET_TERM || request.getWaitForWrites()) {
       return member.handleRequest(request, message);
     }
-    RaftResponse.Builder response = member.reportTerm();
+    RaftResponse.Builder response = member.reportTerm().setStopState(stopGuard.getState());
     if (request.hasReport()) {
       response.setReport(monitor.exchangeReports(request));
     }
@@ -337,6 +341,14 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
 
   private ReplicatedStateMachine getStateMachine() {
     return Objects.requireNonNull(stateMachine);
+  }
+
+  /** Completes when {@link StopGuard} permits a planned stop. Any thread may call this. */
+  public CompletableFuture<Void> prepareStop() {
+    return member.isCaughtUp()
+        ? CompletableFuture.supplyAsync(stopGuard::requestStop, loop)
+            .thenCompose(Function.identity())
+        : CompletableFuture.completedFuture(null);
   }
 
   /**
@@ -416,6 +428,18 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     monitor.stop();
     loop.execute(this::stopLeading);
     return member.closeServer();
+  }
+
+  private final class StopPeers implements StopGuard.Peers {
+    @Override
+    public CompletableFuture<RaftResponse> queryPeer(NodeId peer) {
+      return peers.queryPeer(peer, RaftRequest.Kind.GET_TERM, STOP_QUERY_TIMEOUT);
+    }
+
+    @Override
+    public Duration getReportAge(NodeId peer) {
+      return monitor.getReportAge(peer);
+    }
   }
 
   private final class Engine implements RaftEngine {

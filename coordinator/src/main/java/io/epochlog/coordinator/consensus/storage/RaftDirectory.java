@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /** The Raft files in a data directory. docs/coordinator.md describes the layout. */
 public final class RaftDirectory implements Closeable {
+  static final String STORAGE_DIRECTORY_NAME = "raft";
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
   private static final Pattern TERM_LINE = Pattern.compile("(?m)^term=(\\d{1,18})$");
 
@@ -64,9 +66,15 @@ public final class RaftDirectory implements Closeable {
 
   private void prepareDirectories(Path groupDirectory) throws IOException {
     DurableFiles.createDirectories(getStorageDirectory());
+    if (listFiles(getStorageDirectory()).stream()
+        .anyMatch(file -> file.toString().endsWith(GroupConverter.INCOMPLETE_SUFFIX))) {
+      throw new IOException(
+          "the conversion of %s was interrupted; run 'epochlog cluster convert-coordinator' again"
+              .formatted(getStorageDirectory()));
+    }
     if (!Files.exists(groupDirectory) && !listFiles(getStorageDirectory()).isEmpty()) {
       throw new IOException(
-          "%s belongs to a group whose members are not %s; restore the ids in cluster.coordinators"
+          "%s belongs to a group whose members are not %s; restore the ids in cluster.coordinators, or add members with 'epochlog cluster convert-coordinator'"
               .formatted(getStorageDirectory(), membership.addresses().keySet()));
     }
     DurableFiles.createDirectories(logDirectory);
@@ -162,7 +170,7 @@ public final class RaftDirectory implements Closeable {
   }
 
   public Path getStorageDirectory() {
-    return dataDirectory.resolve("raft");
+    return dataDirectory.resolve(STORAGE_DIRECTORY_NAME);
   }
 
   /** Returns the file by which the operator overrides {@link JoinRule}, once. */

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Bytes;
 import com.google.common.reflect.Reflection;
+import io.epochlog.coordinator.consensus.Membership;
 import io.epochlog.coordinator.consensus.RaftOptions;
+import io.epochlog.coordinator.consensus.storage.GroupConverter;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
@@ -74,7 +77,7 @@ final class RaftCluster implements AutoCloseable {
 
   private final Path root;
   private final RaftOptions options;
-  private final int memberCount;
+  private int memberCount;
   private final Map<NodeId, String> addresses = new TreeMap<>();
   private final Map<Integer, Member> members = new ConcurrentHashMap<>();
   private final Map<Integer, Executor> memberExecutors = new ConcurrentHashMap<>();
@@ -86,10 +89,20 @@ final class RaftCluster implements AutoCloseable {
   RaftCluster(Path root, int memberCount, RaftOptions options) {
     this.root = root;
     this.options = options;
-    this.memberCount = memberCount;
-    for (int index = 0; index < memberCount; index++) {
-      assignNewAddress(index);
+    growGroup(memberCount);
+  }
+
+  /** Extends the configuration that members get at their next start. */
+  void growGroup(int newMemberCount) {
+    while (memberCount < newMemberCount) {
+      assignNewAddress(memberCount++);
     }
+  }
+
+  boolean convertMember(int index) throws IOException {
+    return GroupConverter.convertDirectory(
+        new Membership(new NodeId("c" + index), ImmutableSortedMap.copyOf(addresses)),
+        getDirectory(index));
   }
 
   /** Members see the address when they next start. */
