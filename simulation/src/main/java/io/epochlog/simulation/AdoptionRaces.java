@@ -3,6 +3,7 @@ package io.epochlog.simulation;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.fake.FakeNetwork;
 import io.epochlog.fake.FakeNode;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.Request;
@@ -13,6 +14,7 @@ import io.epochlog.simulation.model.World;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -143,41 +145,62 @@ final class AdoptionRaces implements Observer {
         "AdoptedBlobsAreTrusted: the checkpoint waits for a blob node's heartbeat");
   }
 
-  /** The leader fences a live writer, and fails before it commits the next generation. */
+  /**
+   * The leader closes a writer as in an abort, by a refused poll or by withdrawing its assignment,
+   * and fails before it commits the next generation.
+   */
   private void loseAbort() {
-    WorkerHost frozenWorker =
-        cluster.workers.stream()
-            .filter(host -> host.getName().equals(getWriterId(0)))
-            .findFirst()
-            .orElseThrow();
-    String fencedWorkerId = getWriterId(1);
-    AtomicBoolean fenced = new AtomicBoolean();
-    responseListener =
-        (request, response) -> {
-          if (request.hasPollWriter() && response.getError().getCode() == ErrorCode.FENCED) {
-            fenced.set(true);
+    String workerId = getWriterId(1);
+    long generation = job.getLog().getWriters().getGeneration().value();
+    boolean refusesPoll = world.getDraws().drawChance(0.5);
+    AtomicBoolean closed = new AtomicBoolean();
+    CoordinatorHost leader = getLeader();
+    leader.setScriptedAnswer(
+        request -> {
+          if (refusesPoll
+              && request.getPollWriter().getWriter().getWorker().getNodeId().equals(workerId)) {
+            closed.set(true);
+            throw new RpcException(ErrorCode.FENCED, "generation " + generation + " is aborted");
           }
-        };
-    cluster.consensus.setFaults(2000, 0);
-    faults.freezeHost(frozenWorker);
-    world.getCluster().runUntil(fenced::get, Duration.ofSeconds(15));
-    world.getCluster().runFor(world.getDraws().drawMillis(5, 400));
-    faults.endFaults();
+          if (refusesPoll || !isHeartbeatOf(request, workerId)) {
+            return Optional.empty();
+          }
+          closed.set(true);
+          Response.Builder withdrawal = Response.newBuilder();
+          withdrawal
+              .getPollAssignmentsBuilder()
+              .setVersion(request.getPollAssignments().getVersion() + 1)
+              .getIndexBuilder();
+          return Optional.of(withdrawal.build());
+        });
+    world.getCluster().runUntil(closed::get, Duration.ofSeconds(5));
+    world.getCluster().runFor(Duration.ofMillis(20));
     killLeader();
-    cluster.consensus.setFaults(2, 0);
+    leader.setScriptedAnswer(_ -> Optional.empty());
     AtomicBoolean assigned = new AtomicBoolean();
     responseListener =
         (request, response) -> {
-          if (response.hasPollAssignments()
-              && request.getPollAssignments().getWorker().getNodeId().equals(fencedWorkerId)) {
+          if (response.hasPollAssignments() && isHeartbeatOf(request, workerId)) {
             assigned.set(true);
           }
+          PollWriterRequest poll = request.getPollWriter();
+          require(
+              poll.getWriter().getGeneration() != generation || poll.getPollNumber() > 1,
+              "WritersStartOnce: "
+                  + workerId
+                  + " has started a second writer in generation "
+                  + generation);
         };
     world.getCluster().runUntil(assigned::get, Duration.ofSeconds(15));
+    load.accept(Duration.ofMillis(1000));
     require(
-        waitForCheckpoint(Duration.ofSeconds(2)),
-        "ClosedWritersRecoverAtOnce: no checkpoint within 2 s after the heartbeat of "
-            + fencedWorkerId);
+        job.getLog().getWriters().getGeneration().value() > generation,
+        "ClosedWritersEndTheirGeneration: no new generation 1 s after the heartbeat of "
+            + workerId);
+  }
+
+  private static boolean isHeartbeatOf(Request request, String workerId) {
+    return request.getPollAssignments().getWorker().getNodeId().equals(workerId);
   }
 
   private boolean waitForCheckpoint(Duration timeout) {
@@ -191,14 +214,18 @@ final class AdoptionRaces implements Observer {
     return job.getLog().getWriters().getPlan().getGroups(index).getWorker().getNodeId();
   }
 
-  private void killLeader() {
+  private CoordinatorHost getLeader() {
     String leaderId = cluster.consensus.findLeader().orElseThrow().value();
-    for (CoordinatorHost host : cluster.coordinators) {
-      if (host.getName().equals(leaderId)) {
-        host.losePower();
-        faults.addEnd(host::startIfStopped);
-      }
-    }
+    return cluster.coordinators.stream()
+        .filter(host -> host.getName().equals(leaderId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void killLeader() {
+    CoordinatorHost leader = getLeader();
+    leader.losePower();
+    faults.addEnd(leader::startIfStopped);
   }
 
   private void require(boolean condition, String violation) {
