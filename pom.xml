@@ -583,13 +583,19 @@
         </plugins>
       </build>
     </profile>
-    <!-- Adds source and Javadoc jars, for a deploy to a Maven repository. -->
+    <profile>
+      <id>peers</id>
+      <modules>
+        <module>benchmarks/peers</module>
+      </modules>
+    </profile>
     <profile>
       <id>archive</id>
       <modules>
         <module>distribution</module>
       </modules>
     </profile>
+    <!-- Adds source and Javadoc jars, for a deploy to a Maven repository. -->
     <profile>
       <id>release</id>
       <build>

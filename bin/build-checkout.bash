@@ -36,7 +36,8 @@ build_checkout() {
     rm -rf "$classpath_file" "$root/cli/target/classpath" "$root/cli/target/lib"
     cd "$root"
     if ! JAVA_HOME=$java_home mvn --batch-mode --no-transfer-progress --threads 1C \
-      --projects "$1" --also-make -Dquick -DskipTests package >"$log_file" 2>&1 </dev/null; then
+      --projects "$1" --also-make ${2:+"-P$2"} -Dquick -DskipTests package \
+      >"$log_file" 2>&1 </dev/null; then
       grep -m 20 -F '[ERROR]' "$log_file" >&2 || true
       echo "epochlog: the build failed; see $log_file" >&2
       exit 1
@@ -44,7 +45,8 @@ build_checkout() {
   ) 9>"$root/target/build.lock"
 }
 
-# Builds the module $1, and the modules that it needs, unless the build is current.
+# Builds the module $1, and the modules that it needs, unless the build is current. $2 is an
+# optional Maven profile.
 update_build() {
-  is_build_current "$root" || build_checkout "$1"
+  is_build_current "$root" || build_checkout "$@"
 }

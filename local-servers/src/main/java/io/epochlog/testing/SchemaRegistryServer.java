@@ -47,7 +47,12 @@ public final class SchemaRegistryServer implements AutoCloseable {
    * Starts a server on loopback, with TLS and required client certificates if {@code tls} is set.
    */
   public SchemaRegistryServer(@Nullable SSLContext tls) throws IOException {
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
+  }
+
+  /** Starts a server that listens on {@code address}. */
+  public SchemaRegistryServer(InetSocketAddress address, @Nullable SSLContext tls)
+      throws IOException {
     server = tls == null ? HttpServer.create(address, 0) : HttpsServer.create(address, 0);
     if (server instanceof HttpsServer secure) {
       secure.setHttpsConfigurator(

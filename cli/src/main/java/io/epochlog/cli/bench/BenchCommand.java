@@ -53,11 +53,6 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
   /** A Kafka source's submission reads the topic, and a launcher starts a JVM for it. */
   private static final Duration SLOW_START_DELAY = Duration.ofSeconds(5);
 
-  /** A tenth of the main job, which one broker and one PostgreSQL server can take. */
-  private static final String KAFKA_RATE = "200000";
-
-  private static final int KAFKA_ACTOR_COUNT = 40;
-
   @SuppressWarnings("NullAway.Init") // Injected by picocli.
   @Spec
   private CommandSpec command;
@@ -149,9 +144,11 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
   private void resolveOptions() {
     Predicate<String> isSet = command.commandLine().getParseResult()::hasMatchedOption;
     if (hasKafkaInput()) {
-      load.rate = isSet.test("--rate") ? load.rate : KAFKA_RATE;
+      load.rate = isSet.test("--rate") ? load.rate : LoadOptions.KAFKA_RATE;
       load.actorCount =
-          isSet.test("--actors") ? load.actorCount : Math.min(KAFKA_ACTOR_COUNT, load.vnodeCount);
+          isSet.test("--actors")
+              ? load.actorCount
+              : Math.min(LoadOptions.KAFKA_ACTOR_COUNT, load.vnodeCount);
       computesFeatures |= !isSet.test("--mode") && !sinkOptions.sinks.contains("digest");
     }
     load.validateOptions();

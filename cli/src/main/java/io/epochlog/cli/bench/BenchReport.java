@@ -38,7 +38,8 @@ public record BenchReport(
 
   /** The measured window: the rows that the sink committed in it, and the CPU time by role. */
   public record Window(double seconds, long rowCount, Map<String, Double> cpuSeconds) {
-    long computeRowsPerSecond() {
+    /** Returns the mean rate of committed rows. */
+    public long computeRowsPerSecond() {
       return Math.round(rowCount / seconds);
     }
 
@@ -106,13 +107,7 @@ public record BenchReport(
         .put("verified_rows", verifiedRowCount);
     ObjectNode cpu = json.putObject("cpu_seconds");
     window.cpuSeconds().forEach((role, seconds) -> cpu.put(role, roundToHundredths(seconds)));
-    json.putPOJO("cpu_ns_per_row", stores.computeNanosPerRow(window));
-    stores.computeNanosPerKey().ifPresent(nanos -> json.put("postgres_ns_per_changed_key", nanos));
-    stores
-        .onlineFreshness()
-        .forEach(
-            (phase, latency) ->
-                json.withObjectProperty("valkey_freshness_ms").putPOJO(phase.getName(), latency));
+    stores.addJsonFields(json, window);
     return json.putPOJO("peak_memory_bytes", peakMemoryBytes).put("seed", seed).toString();
   }
 

@@ -76,20 +76,20 @@ final class BenchRun {
     MeterReading start;
     MeterReading end;
     StoreFigures stores;
+    SqlProgress progress = new SqlProgress(sink.database(), sink.getProgressTable());
     try (SinkObserver started =
-        new SinkObserver(
-            sink.database(), sink.getProgressTable(), job.getRows(), commits, load.vnodeCount)) {
+        new SinkObserver(progress, job.getRows(), commits, load.vnodeCount)) {
       observer = started;
       monitor.waitUntilTime("warm-up", loadStartMillis + load.warmUp.toMillis());
       start = takeAlignedReading("warm-up");
-      StoreFigures storesAtStart = readStores(started);
+      StoreFigures storesAtStart = readStores(progress);
       monitor.setRecordingSaves(true);
       runPhases(start.timeMillis());
       end =
           load.pauseSource
               ? MeterReading.readAfterLastRow(commits, meter)
               : takeAlignedReading("last epoch");
-      stores = readStores(started).subtractCounters(storesAtStart);
+      stores = readStores(progress).subtractCounters(storesAtStart);
       observer = null;
     }
     // The rows and barriers that were due in the window's last moment count too.
@@ -257,9 +257,9 @@ final class BenchRun {
         stores);
   }
 
-  private StoreFigures readStores(SinkObserver sinkObserver) throws SQLException {
+  private StoreFigures readStores(SqlProgress progress) throws SQLException {
     Map<String, Double> cpuSeconds = new LinkedHashMap<>();
-    sinkObserver
+    progress
         .readDatabaseCpuSeconds()
         .ifPresent(seconds -> cpuSeconds.put(StoreFigures.POSTGRES, seconds));
     long changedKeyCount =

@@ -74,9 +74,7 @@ public record BenchSink(
   /** Creates the table of a keyed mode in each shard, with sums of 0 for the shard's keys. */
   public void createKeyedTable(InputRows input, int splitCount) throws SQLException {
     boolean isSqlite = type == Type.SQLITE;
-    database.executeSql(
-        "CREATE TABLE %s (card_token %s PRIMARY KEY, event_count bigint, amount_cents bigint, event_time %s)"
-            .formatted(table, isSqlite ? "text" : "uuid", isSqlite ? "text" : "timestamptz"));
+    new FeatureTable(database, table, mode, input).createTable();
     int shardCount = database.urls().size();
     int loaderCount = isSqlite ? 1 : POSTGRES_LOADER_COUNT;
     IntStream.range(0, shardCount * loaderCount)
@@ -104,13 +102,14 @@ public record BenchSink(
 
   /** Compares the table with the first {@code expectedRowCounts} rows of each vnode. */
   public CheckResult checkOutput(InputRows input, long[] expectedRowCounts) throws SQLException {
+    long[] splitRowCounts = input.sumBySplit(expectedRowCounts);
     if (mode != WriteMode.APPEND) {
-      long[] splitRowCounts = input.sumBySplit(expectedRowCounts);
       return new FeatureTable(database, table, mode, input)
           .checkKeys(new VnodeRange(0, splitRowCounts.length), splitRowCounts);
     }
     if (input.partitionCount() > 0) {
-      return DigestChecker.checkPartitions(database, table, input, expectedRowCounts);
+      return DigestChecker.checkSplits(
+          database, table, input, splitRowCounts, expectedRowCounts.length);
     }
     RowGenerator generator = input.generator();
     return type == Type.DIGEST

@@ -1,7 +1,6 @@
 package io.epochlog.cli.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.cli.common.CommandException;
@@ -124,8 +123,7 @@ public final class EventProducer implements AutoCloseable {
         end,
         rows -> {
           for (int row = 0; row < rows.getRowCount(); row++) {
-            byte[] key =
-                requireNonNull(rows.getColumn(0).getObject(row)).toString().getBytes(US_ASCII);
+            byte[] key = InputRows.getToken(rows, row).toString().getBytes(US_ASCII);
             client.send(
                 new ProducerRecord<>(EventTopic.NAME, key, topic.encodeValue(rows, row)),
                 (_, error) -> {

@@ -48,11 +48,15 @@ public record EventTopic(
 
   private static final Column EVENT_COUNT = new Column("event_count", ColumnType.INT64);
 
-  /** Creates the topic, and sends its first records ahead of {@code schedule}. */
-  public void createTopic(
-      Admin admin, OfferSchedule schedule, int replicaCount, Map<String, String> settings) {
+  /** Creates a Kafka client, which the caller closes. */
+  public Admin createAdmin() {
+    return Admin.create(Map.<String, Object>of("bootstrap.servers", bootstrapServers));
+  }
+
+  /** Creates the topic with one replica, and sends its first records ahead of {@code schedule}. */
+  public void createTopic(Admin admin, OfferSchedule schedule, Map<String, String> settings) {
     int partitionCount = rows.partitionCount();
-    NewTopic topic = new NewTopic(NAME, partitionCount, (short) replicaCount).configs(settings);
+    NewTopic topic = new NewTopic(NAME, partitionCount, (short) 1).configs(settings);
     Futures.getUnchecked(admin.createTopics(List.of(topic)).all());
     try (EventProducer producer = new EventProducer(this, schedule, new long[partitionCount])) {
       producer.sendInitialRows(Math.ceilDiv(INITIAL_RECORD_COUNT, partitionCount));
@@ -66,7 +70,7 @@ public record EventTopic(
     for (int partition = 0; partition < offsets.length; partition++) {
       request.put(new TopicPartition(NAME, partition), OffsetSpec.latest());
     }
-    Futures.getUnchecked(admin.listOffsets(request).all())
+    requireNonNull(Futures.getUnchecked(admin.listOffsets(request).all()))
         .forEach((partition, result) -> offsets[partition.partition()] = result.offset());
     return offsets;
   }
@@ -97,15 +101,18 @@ public record EventTopic(
       source.put(
           "ignore_fields", requireNonNull(isLogged.get(false)).stream().map(Column::name).toList());
     }
+    Schema schema =
+        new Schema(requireNonNull(isLogged.get(true)), rows.generator().getSchema().key());
+    return Map.of("schema", createSchemaFields(schema), "source", source);
+  }
+
+  /** Returns {@code schema} in the form of a job file. */
+  public static Map<String, Object> createSchemaFields(Schema schema) {
     List<Map<String, String>> columns =
-        requireNonNull(isLogged.get(true)).stream()
+        schema.columns().stream()
             .map(column -> Map.of("name", column.name(), "type", column.type().toString()))
             .toList();
-    return Map.of(
-        "schema",
-        Map.of("key", rows.generator().getSchema().key(), "columns", columns),
-        "source",
-        source);
+    return Map.of("key", schema.key(), "columns", columns);
   }
 
   byte[] encodeValue(RowBatch batch, int row) {

@@ -36,7 +36,7 @@ public final class KafkaInput implements AutoCloseable {
   private long deletionMillis;
 
   /**
-   * Starts the broker in {@code directory}, and creates a partition for each split of {@code
+   * Starts the broker beside {@code directory}, and creates a partition for each split of {@code
    * source}.
    */
   public KafkaInput(Path directory, InputType type, GeneratorSource source, boolean hasEventCount)
@@ -45,11 +45,10 @@ public final class KafkaInput implements AutoCloseable {
     shares = source.getSchedule();
     deletableOffsets = new long[partitionCount];
     try {
-      KafkaCluster broker = KafkaCluster.startNew(directory, createBrokerOptions());
+      KafkaCluster broker =
+          KafkaCluster.startNew(directory.resolve("..").normalize(), createBrokerOptions());
       resources.register(broker::close);
       String servers = broker.getBootstrapServers(KafkaCluster.PLAINTEXT);
-      admin = Admin.create(Map.<String, Object>of("bootstrap.servers", servers));
-      resources.register(admin::close);
       InputRows rows = new InputRows(source.getGenerator(), partitionCount);
       if (type == InputType.KAFKA_AVRO) {
         SchemaRegistryServer registry = new SchemaRegistryServer(null);
@@ -59,9 +58,11 @@ public final class KafkaInput implements AutoCloseable {
       } else {
         topic = new EventTopic(servers, null, rows, hasEventCount);
       }
+      admin = topic.createAdmin();
+      resources.register(admin::close);
       String segmentBytes = Integer.toString((1 << 30) / partitionCount);
       topic.createTopic(
-          admin, shares, 1, Map.of("segment.bytes", segmentBytes, "file.delete.delay.ms", "1000"));
+          admin, shares, Map.of("segment.bytes", segmentBytes, "file.delete.delay.ms", "1000"));
     } catch (IOException | RuntimeException e) {
       resources.close();
       throw e;
@@ -73,10 +74,15 @@ public final class KafkaInput implements AutoCloseable {
     return topic;
   }
 
+  /** Returns the record count of each partition. */
+  public long[] fetchEndOffsets() {
+    return topic.fetchEndOffsets(admin);
+  }
+
   /** Starts to send the events of {@code schedule}, whose rate is {@code rowsPerSecond}. */
   public void startProducer(OfferSchedule schedule, long rowsPerSecond) {
     int partitionCount = topic.rows().partitionCount();
-    EventProducer started = new EventProducer(topic, schedule, topic.fetchEndOffsets(admin));
+    EventProducer started = new EventProducer(topic, schedule, fetchEndOffsets());
     resources.register(started::close);
     producer = started;
     recordSavedOffsets(new long[partitionCount]);

@@ -1,10 +1,8 @@
 package io.epochlog.cli.bench;
 
 import io.epochlog.cli.common.CommandException;
-import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.connector.generator.GeneratorSource;
-import io.epochlog.connector.generator.GeneratorSourceFactory;
 import io.epochlog.connector.generator.KeyDistribution;
 import io.epochlog.connector.generator.RowShape;
 import io.epochlog.connector.sql.WriteMode;
@@ -21,6 +19,12 @@ import picocli.CommandLine.Option;
 
 /** The flags that describe a benchmark's load, as a picocli mixin. */
 public final class LoadOptions {
+  /** The default with Kafka input: a tenth of the main job, which one PostgreSQL server takes. */
+  public static final String KAFKA_RATE = "200000";
+
+  /** The default with Kafka input, which has a partition for each actor. */
+  public static final int KAFKA_ACTOR_COUNT = 40;
+
   private static final String UNPACED = "max";
   private static final Duration MIN_DURATION = Duration.ofSeconds(2);
 
@@ -36,7 +40,7 @@ public final class LoadOptions {
       description =
           "Rows offered per second, whether or not they are taken (default: 2000000, or"
               + " 200000 with Kafka input).")
-  String rate = "2000000";
+  public String rate = "2000000";
 
   @Option(names = "--warm-up", paramLabel = "TIME", description = "Unmeasured load (default: 15s).")
   public Duration warmUp = Duration.ofSeconds(15);
@@ -81,7 +85,7 @@ public final class LoadOptions {
       description =
           "card_event (default), feature (for the keyed modes), tiny, features_1k, json_event,"
               + " incompressible or wide.")
-  @Nullable RowShape shape;
+  public @Nullable RowShape shape;
 
   @Option(
       names = "--row-bytes",
@@ -175,17 +179,7 @@ public final class LoadOptions {
 
   /** Returns a local source of {@link #createGeneratorOptions}, with {@code splitCount} splits. */
   public GeneratorSource createSource(long startTimeMillis, int splitCount) {
-    ConnectorOptions options = ConnectorOptions.create("generator", Path.of(""));
-    for (Map.Entry<String, String> option : createGeneratorOptions(startTimeMillis).entrySet()) {
-      options = options.withOption(option.getKey(), option.getValue());
-    }
-    GeneratorSourceFactory factory = new GeneratorSourceFactory();
-    try {
-      return factory.createSource(
-          options, factory.getDefaultSchema(options).orElseThrow(), splitCount);
-    } catch (InvalidOptionException e) {
-      throw new CommandException(String.valueOf(e.getMessage()), e);
-    }
+    return GeneratorJob.createSource(createGeneratorOptions(startTimeMillis), splitCount);
   }
 
   private RowShape getShape() {

@@ -25,7 +25,7 @@ public final class SinkOptions {
       description =
           "digest (default), sqlite, postgres (a temporary server; default with --features), or a"
               + " PostgreSQL JDBC URL; repeat a URL for shards.")
-  List<String> sinks = List.of();
+  public List<String> sinks = List.of();
 
   @Option(names = "--sink-user", paramLabel = "NAME", description = "The PostgreSQL user.")
   @Nullable String user;

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What a run measures in the sinks' stores.
@@ -26,6 +27,15 @@ public record StoreFigures(
     Map<String, Double> seconds = new LinkedHashMap<>(cpuSeconds);
     earlier.cpuSeconds.forEach((store, initial) -> seconds.merge(store, -initial, Double::sum));
     return new StoreFigures(seconds, changedKeyCount - earlier.changedKeyCount, onlineFreshness);
+  }
+
+  /** Adds the figures of {@code window} to a report. */
+  public void addJsonFields(ObjectNode json, BenchReport.Window window) {
+    json.putPOJO("cpu_ns_per_row", computeNanosPerRow(window));
+    computeNanosPerKey().ifPresent(nanos -> json.put("postgres_ns_per_changed_key", nanos));
+    onlineFreshness.forEach(
+        (phase, latency) ->
+            json.withObjectProperty("valkey_freshness_ms").putPOJO(phase.getName(), latency));
   }
 
   /** Returns the CPU time for each row of the product, of each store, and in total. */

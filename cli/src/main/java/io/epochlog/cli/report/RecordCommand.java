@@ -3,6 +3,7 @@ package io.epochlog.cli.report;
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.status.StatusJson;
+import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointRecord;
@@ -15,7 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -41,6 +45,13 @@ public final class RecordCommand extends ClientCommand implements Callable<Integ
       description = "The directory of the recording. Existing files are extended.")
   private Path outputDirectory;
 
+  // These two describe the producers of benchmarks/cluster, whose schedule gives save delays.
+  @Option(names = "--partitions", hidden = true)
+  private int partitionCount;
+
+  @Option(names = "--generator", split = ",", hidden = true)
+  private Map<String, String> generatorOptions = new LinkedHashMap<>();
+
   private final Set<ClusterEvent> recordedEvents = new HashSet<>();
   private long recordedEpoch;
   private long sampledEpoch;
@@ -52,7 +63,12 @@ public final class RecordCommand extends ClientCommand implements Callable<Integ
   public Integer call() throws IOException {
     Files.createDirectories(outputDirectory);
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
-      Sampler sampler = new Sampler(admin.getJobStatus(jobName).getSpec());
+      Sampler sampler =
+          partitionCount > 0
+              ? new Sampler(
+                  Optional.of(GeneratorJob.createSource(generatorOptions, partitionCount)),
+                  partitionCount)
+              : new Sampler(GeneratorJob.findSource(admin.getJobStatus(jobName).getSpec()), 0);
       while (!pollJob(admin, sampler)) {
         Polling.sleepFor(POLL_INTERVAL);
       }

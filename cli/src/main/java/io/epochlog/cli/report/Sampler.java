@@ -1,17 +1,20 @@
 package io.epochlog.cli.report;
 
-import io.epochlog.cli.verify.GeneratorJob;
+import com.google.common.primitives.Longs;
+import io.epochlog.cli.verify.InputRows;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.connector.generator.OfferSchedule;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.GetStatusResponse;
-import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TruncationPoints;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -19,13 +22,15 @@ import org.jspecify.annotations.Nullable;
 /** Reduces the status of a cluster and of one job to a {@link Sample}. */
 final class Sampler {
   private final @Nullable OfferSchedule schedule;
+  private final @Nullable InputRows input;
 
-  Sampler(JobSpec job) {
-    schedule =
-        GeneratorJob.findSource(job)
-            .map(GeneratorSource::getSchedule)
-            .filter(OfferSchedule::isPaced)
-            .orElse(null);
+  /**
+   * Creates the sampler of a job whose rows {@code source} generates, if that is known. {@code
+   * partitionCount} is 0 unless they pass through Kafka.
+   */
+  Sampler(Optional<GeneratorSource> source, int partitionCount) {
+    schedule = source.map(GeneratorSource::getSchedule).filter(OfferSchedule::isPaced).orElse(null);
+    input = source.map(found -> new InputRows(found.getGenerator(), partitionCount)).orElse(null);
   }
 
   /** {@code job} must be a detailed status, received at {@code timeMillis}. */
@@ -93,8 +98,19 @@ final class Sampler {
             .toList());
   }
 
-  private static IntToLongFunction getOfferMillis(OfferSchedule schedule, List<Long> sequences) {
-    return vnode -> schedule.getOfferTimeMicros(vnode, sequences.get(vnode)) / 1000;
+  /** Returns, by vnode, the scheduled time of the next row of its split. */
+  private IntToLongFunction getOfferMillis(OfferSchedule offers, List<Long> sequences) {
+    long[] rowCounts = Objects.requireNonNull(input).sumBySplit(Longs.toArray(sequences));
+    long[] millis = new long[sequences.size()];
+    for (int split = 0; split < rowCounts.length; split++) {
+      VnodeRange vnodes = new VnodeRange(0, millis.length).getPart(split, rowCounts.length);
+      Arrays.fill(
+          millis,
+          vnodes.start(),
+          vnodes.end(),
+          offers.getOfferTimeMicros(split, rowCounts[split]) / 1000);
+    }
+    return vnode -> millis[vnode];
   }
 
   private static int findLowestVnode(int vnodeCount, IntToLongFunction value) {

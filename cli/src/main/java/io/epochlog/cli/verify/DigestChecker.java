@@ -96,22 +96,21 @@ public final class DigestChecker {
     return accumulator.takeDigest(vnode);
   }
 
-  /** Checks the digests of a job that reads {@code input} from Kafka, by vnode of the log. */
-  public static CheckResult checkPartitions(
-      SinkDatabase database, String table, InputRows input, long[] expectedRowCounts)
+  /** Checks the digests of a job that hashes the keys of each split to a part of its vnodes. */
+  public static CheckResult checkSplits(
+      SinkDatabase database, String table, InputRows input, long[] splitRowCounts, int vnodeCount)
       throws SQLException {
     Map<Integer, VnodeDigest> digests = readDigests(database, table);
-    int partitionCount = input.partitionCount();
-    long[] offsets = input.sumBySplit(expectedRowCounts);
-    VnodeRange allVnodes = new VnodeRange(0, expectedRowCounts.length);
+    int splitCount = splitRowCounts.length;
+    VnodeRange allVnodes = new VnodeRange(0, vnodeCount);
     List<String> problems =
-        IntStream.range(0, partitionCount)
+        IntStream.range(0, splitCount)
             .parallel()
             .flatMap(
-                partition -> {
-                  VnodeRange vnodes = allVnodes.getPart(partition, partitionCount);
+                split -> {
+                  VnodeRange vnodes = allVnodes.getPart(split, splitCount);
                   DigestAccumulator expected =
-                      hashPartition(input, partition, offsets[partition], vnodes);
+                      hashSplit(input, split, splitRowCounts[split], vnodes);
                   return IntStream.range(vnodes.start(), vnodes.end())
                       .filter(
                           vnode ->
@@ -125,14 +124,14 @@ public final class DigestChecker {
         digests.values().stream().mapToLong(VnodeDigest::rowCount).sum(), problems);
   }
 
-  /** Assigns vnodes and sequences as the partition's writer does. */
-  private static DigestAccumulator hashPartition(
-      InputRows input, int partition, long rowCount, VnodeRange vnodes) {
+  /** Assigns vnodes and sequences as the split's writer does. */
+  private static DigestAccumulator hashSplit(
+      InputRows input, int split, long rowCount, VnodeRange vnodes) {
     DigestAccumulator accumulator = new DigestAccumulator(vnodes);
     KeyHasher hasher = new KeyHasher(input.generator().getSchema());
     long[] nextSequences = new long[vnodes.getSize()];
     input.generateBatches(
-        partition,
+        split,
         rowCount,
         rows -> {
           for (int row = 0; row < rows.getRowCount(); row++) {

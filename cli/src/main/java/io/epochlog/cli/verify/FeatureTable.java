@@ -3,8 +3,6 @@ package io.epochlog.cli.verify;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.core.row.ColumnVector;
-import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import java.sql.Connection;
@@ -15,12 +13,9 @@ import java.sql.Statement;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -35,34 +30,6 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
       "SELECT card_token, count(*) AS event_count, sum(amount_cents) AS amount_cents,"
           + " last(event_time) AS event_time FROM log GROUP BY card_token";
 
-  private static final int BUCKET_COUNT = 4096;
-  private static final int TOKEN_COLUMN = 0;
-
-  private record Features(long eventCount, long amountCents, long eventMicros) {
-    Features addLater(Features later) {
-      return new Features(
-          eventCount + later.eventCount, amountCents + later.amountCents, later.eventMicros);
-    }
-  }
-
-  /** Sums a hash of each key and its values, by bucket, so memory does not grow with the keys. */
-  private record Checksums(AtomicLongArray sums) {
-    void addKey(UUID key, Features features, int sign) {
-      long hash = 0;
-      for (long value :
-          new long[] {
-            key.getMostSignificantBits(),
-            key.getLeastSignificantBits(),
-            features.eventCount,
-            features.amountCents,
-            features.eventMicros
-          }) {
-        hash = KeyHasher.mixBits(hash + value);
-      }
-      sums.addAndGet(Math.floorMod(key.getLeastSignificantBits(), BUCKET_COUNT), sign * hash);
-    }
-  }
-
   /** Refuses another shape of rows. */
   public FeatureTable {
     List<String> columns =
@@ -71,6 +38,14 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
       throw new CommandException(
           "expected a generator with the option shape: feature or card_event");
     }
+  }
+
+  /** Creates the empty table in every shard. */
+  public void createTable() throws SQLException {
+    boolean isSqlite = database.isSqlite();
+    database.executeSql(
+        "CREATE TABLE %s (card_token %s PRIMARY KEY, event_count bigint, amount_cents bigint, event_time %s)"
+            .formatted(name, isSqlite ? "text" : "uuid", isSqlite ? "text" : "timestamptz"));
   }
 
   /** Inserts each missing key of {@code splits} with sums of 0, into the only shard. */
@@ -93,7 +68,7 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
             JsonMapper.shared()
                 .writeValueAsString(
                     IntStream.range(0, rows.getRowCount())
-                        .mapToObj(row -> getKey(rows, row))
+                        .mapToObj(row -> InputRows.getToken(rows, row))
                         .toList()));
         keyCount += insert.executeUpdate();
       }
@@ -106,36 +81,22 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
    * Compares every key that has an event with the first {@code rowCounts} rows of {@code splits}.
    */
   public CheckResult checkKeys(VnodeRange splits, long[] rowCounts) throws SQLException {
-    Checksums differences = new Checksums(new AtomicLongArray(BUCKET_COUNT));
-    long expectedKeyCount =
-        IntStream.range(splits.start(), splits.end())
-            .parallel()
-            .mapToLong(
-                split -> {
-                  Map<UUID, Features> expected = computeFeatures(split, rowCounts[split]);
-                  expected.forEach((key, features) -> differences.addKey(key, features, 1));
-                  return expected.size();
-                })
-            .sum();
-    long keyCount = 0;
+    FeatureComparison comparison = new FeatureComparison();
+    BinaryOperator<CardFeatures> merger =
+        mode == WriteMode.INCREMENT ? CardFeatures::addLater : (_, later) -> later;
+    IntStream.range(splits.start(), splits.end())
+        .parallel()
+        .forEach(
+            split ->
+                CardFeatures.aggregateRows(
+                    input, split, 0, rowCounts[split], 0, merger, comparison::addExpected));
     for (String url : database.urls()) {
-      keyCount += subtractStoredKeys(url, differences);
+      readStoredKeys(url, comparison);
     }
-    long wrongBucketCount =
-        IntStream.range(0, BUCKET_COUNT)
-            .filter(bucket -> differences.sums().get(bucket) != 0)
-            .count();
-    return new CheckResult(
-        Arrays.stream(rowCounts, splits.start(), splits.end()).sum(),
-        wrongBucketCount == 0 && keyCount == expectedKeyCount
-            ? List.of()
-            : List.of(
-                "expected %d keys, found %d; the values differ in %d of %d hash buckets"
-                    .formatted(expectedKeyCount, keyCount, wrongBucketCount, BUCKET_COUNT)));
+    return comparison.computeResult(splits, rowCounts);
   }
 
-  private long subtractStoredKeys(String url, Checksums differences) throws SQLException {
-    long keyCount = 0;
+  private void readStoredKeys(String url, FeatureComparison comparison) throws SQLException {
     try (Connection connection = database.openConnection(url);
         Statement query = connection.createStatement()) {
       connection.setAutoCommit(false);
@@ -145,15 +106,13 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
               "SELECT card_token, event_count, amount_cents, event_time FROM "
                   + name
                   + " WHERE event_count <> 0 OR amount_cents <> 0 OR event_time IS NOT NULL")) {
-        for (; rows.next(); keyCount++) {
-          differences.addKey(
+        while (rows.next()) {
+          comparison.addStored(
               UUID.fromString(rows.getString(1)),
-              new Features(rows.getLong(2), rows.getLong(3), readEventMicros(rows)),
-              -1);
+              new CardFeatures(rows.getLong(2), rows.getLong(3), readEventMicros(rows)));
         }
       }
     }
-    return keyCount;
   }
 
   private long readEventMicros(ResultSet row) throws SQLException {
@@ -166,33 +125,5 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
         database.isSqlite()
             ? Instant.parse(text)
             : row.getObject(4, OffsetDateTime.class).toInstant());
-  }
-
-  private Map<UUID, Features> computeFeatures(int split, long rowCount) {
-    Map<UUID, Features> features = new HashMap<>();
-    List<String> columns =
-        input.generator().getSchema().columns().stream().map(Column::name).toList();
-    int amountColumn = columns.indexOf("amount_cents");
-    int timeColumn = columns.indexOf("event_time");
-    input.generateBatches(
-        split,
-        rowCount,
-        rows -> {
-          for (int row = 0; row < rows.getRowCount(); row++) {
-            features.merge(
-                getKey(rows, row),
-                new Features(
-                    1,
-                    rows.getColumn(amountColumn).getLongVector(0)[row],
-                    rows.getColumn(timeColumn).getLongVector(0)[row]),
-                (earlier, later) -> mode == WriteMode.INCREMENT ? earlier.addLater(later) : later);
-          }
-        });
-    return features;
-  }
-
-  private static UUID getKey(RowBatch rows, int row) {
-    ColumnVector tokens = rows.getColumn(TOKEN_COLUMN);
-    return new UUID(tokens.getLongVector(0)[row], tokens.getLongVector(1)[row]);
   }
 }

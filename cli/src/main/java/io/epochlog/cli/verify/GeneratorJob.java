@@ -1,8 +1,10 @@
 package io.epochlog.cli.verify;
 
+import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.connector.generator.GeneratorSourceFactory;
 import io.epochlog.rpc.Schemas;
@@ -36,6 +38,21 @@ public record GeneratorJob(SubmitJobRequest request, GeneratorSource source) {
                     new ConnectorOptions(connector),
                     Schemas.fromMessage(job.getSchema()),
                     job.getVnodeCount()));
+  }
+
+  /** Returns a local source with the options {@code fields}, and {@code splitCount} splits. */
+  public static GeneratorSource createSource(Map<String, String> fields, int splitCount) {
+    ConnectorOptions options = ConnectorOptions.create("generator", Path.of(""));
+    for (Map.Entry<String, String> field : fields.entrySet()) {
+      options = options.withOption(field.getKey(), field.getValue());
+    }
+    GeneratorSourceFactory factory = new GeneratorSourceFactory();
+    try {
+      return factory.createSource(
+          options, factory.getDefaultSchema(options).orElseThrow(), splitCount);
+    } catch (InvalidOptionException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
   }
 
   /** Returns the job's name. */

@@ -2,7 +2,9 @@ package io.epochlog.cli.verify;
 
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -56,15 +58,24 @@ public record InputRows(RowGenerator generator, int partitionCount) {
     generateBatches(new RowBatch(generator.getSchema()), split, 0, rowCount, consumer);
   }
 
+  /** Returns the card token of a row. */
+  public static UUID getToken(RowBatch rows, int row) {
+    ColumnVector tokens = rows.getColumn(0);
+    return new UUID(tokens.getLongVector(0)[row], tokens.getLongVector(1)[row]);
+  }
+
+  /** Returns the token that a card with the generator's {@code token} has in these rows. */
+  UUID adjustToken(UUID token, int split) {
+    return partitionCount == 0 ? token : PartitionTokens.adjustToken(token, split, partitionCount);
+  }
+
   private void adjustTokens(RowBatch rows, int split) {
     if (partitionCount == 0) {
       return;
     }
-    long[] highBits = rows.getColumn(0).getLongVector(0);
     long[] lowBits = rows.getColumn(0).getLongVector(1);
     for (int row = 0; row < rows.getRowCount(); row++) {
-      lowBits[row] =
-          PartitionTokens.adjustLowBits(highBits[row], lowBits[row], split, partitionCount);
+      lowBits[row] = adjustToken(getToken(rows, row), split).getLeastSignificantBits();
     }
   }
 }

@@ -26,10 +26,14 @@ public final class PartitionTokens {
 
   private PartitionTokens() {}
 
-  /** Returns the low bits of the adjusted UUID. The prefix is hashed once for all suffixes. */
-  static long adjustLowBits(long highBits, long lowBits, int partition, int partitionCount) {
-    String text = new UUID(highBits, lowBits).toString();
-    int prefixHash = (SEED ^ TEXT_LENGTH) * MULTIPLIER;
+  /** The prefix is hashed once for all suffixes. */
+  static UUID adjustToken(UUID token, int partition, int partitionCount) {
+    String text = token.toString();
+    long lowBits = token.getLeastSignificantBits();
+    // A 32-bit number is a multiple of the count exactly if its product with this is below this.
+    long inverse = Long.divideUnsigned(-1, partitionCount) + 1;
+    int prefixHash = SEED ^ TEXT_LENGTH;
+    prefixHash *= MULTIPLIER;
     for (int offset = 0; offset < TEXT_LENGTH - Integer.BYTES; offset += Integer.BYTES) {
       prefixHash = (prefixHash ^ mixWord(text, offset)) * MULTIPLIER;
     }
@@ -37,8 +41,10 @@ public final class PartitionTokens {
       int suffix = ((int) lowBits + attempt) & SUFFIX_MASK;
       int hash = prefixHash ^ MIXED_SUFFIXES[suffix];
       hash = (hash ^ (hash >>> 13)) * MULTIPLIER;
-      if (((hash ^ (hash >>> 15)) & Integer.MAX_VALUE) % partitionCount == partition) {
-        return (lowBits & ~SUFFIX_MASK) | suffix;
+      long dividend =
+          (long) ((hash ^ (hash >>> 15)) & Integer.MAX_VALUE) + partitionCount - partition;
+      if (Long.compareUnsigned(dividend * inverse, inverse - 1) <= 0) {
+        return new UUID(token.getMostSignificantBits(), (lowBits & ~SUFFIX_MASK) | suffix);
       }
     }
     throw new IllegalStateException(
