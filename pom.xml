@@ -32,6 +32,7 @@
     <module>connectors/sql</module>
     <module>connectors/postgres</module>
     <module>connectors/sqlite</module>
+    <module>connectors/valkey</module>
     <module>connectors/digest</module>
     <module>connectors/iceberg</module>
     <module>local-servers</module>
@@ -136,6 +137,11 @@
       <dependency>
         <groupId>io.epochlog</groupId>
         <artifactId>epochlog-sqlite</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-valkey</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -306,6 +312,11 @@
         <groupId>org.xerial</groupId>
         <artifactId>sqlite-jdbc</artifactId>
         <version>3.54.1.0</version>
+      </dependency>
+      <dependency>
+        <groupId>redis.clients</groupId>
+        <artifactId>jedis</artifactId>
+        <version>7.5.3</version>
       </dependency>
       <dependency>
         <groupId>org.assertj</groupId>

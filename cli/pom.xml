@@ -66,6 +66,11 @@
       <artifactId>epochlog-sqlite</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-valkey</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Provided scope keeps its many JAR files off the class path; they go to lib/sinks/iceberg. -->
     <dependency>
       <groupId>io.epochlog</groupId>

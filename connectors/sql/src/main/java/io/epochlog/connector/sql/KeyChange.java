@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param version null without a version column. For {@link Kind#UNVERSIONED_DELETE} it is a lower
  *     bound: the version of the key's previous row in the same vnode, if there is one.
  */
-record KeyChange(Kind kind, int vnode, long epoch, @Nullable BigDecimal version) {
+public record KeyChange(Kind kind, int vnode, long epoch, @Nullable BigDecimal version) {
   /** The ordinals are stored. */
-  enum Kind {
+  public enum Kind {
     UPSERT,
     DELETE,
     UNVERSIONED_DELETE
   }
 
   /** The position of one change relative to another. */
-  enum Order {
+  public enum Order {
     OLDER,
     NEWER,
     UNKNOWN

@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The newest change of one key in each vnode. The first is the one that the target table shows. */
-final class KeyHistory {
+public final class KeyHistory {
   /**
    * The offset of the {@link Kind} of the first change in an encoded history. Its vnode follows.
    */
@@ -30,12 +30,13 @@ final class KeyHistory {
   private @Nullable KeyOrderRule rule;
 
   /** Decodes {@code stored}. It counts as empty if it was written for another version column. */
-  KeyHistory(ByteString stored, KeyOrderOptions options) throws SQLException {
+  public KeyHistory(ByteString stored, KeyOrderOptions options) throws SQLException {
     this(stored, options, /* isOtherJob= */ false);
   }
 
   /** Another job's schema may have the same version column at another index. */
-  KeyHistory(ByteString stored, KeyOrderOptions options, boolean isOtherJob) throws SQLException {
+  public KeyHistory(ByteString stored, KeyOrderOptions options, boolean isOtherJob)
+      throws SQLException {
     this.options = options;
     if (stored.isEmpty()) {
       return;
@@ -63,7 +64,7 @@ final class KeyHistory {
   /**
    * Encodes only a versioned delete that the table shows, as a change before every other position.
    */
-  byte[] encodeDeletedVersion() {
+  public byte[] encodeDeletedVersion() {
     return encodeChanges(
         changes.stream()
             .limit(1)
@@ -74,7 +75,8 @@ final class KeyHistory {
             .toList());
   }
 
-  byte[] encodeChanges() {
+  /** Returns the stored form. */
+  public byte[] encodeChanges() {
     return encodeChanges(changes);
   }
 
@@ -93,12 +95,12 @@ final class KeyHistory {
   }
 
   /** Sets the rule without which epochs do not order a delete that has no version. */
-  void setRule(@Nullable KeyOrderRule rule) {
+  public void setRule(@Nullable KeyOrderRule rule) {
     this.rule = rule;
   }
 
   /** Records the next change of its vnode, which the table must apply if the result is NEWER. */
-  Order addChange(KeyChange next) {
+  public Order addChange(KeyChange next) {
     KeyChange previous = findChange(next.vnode());
     KeyChange change = next;
     if (previous == null) {
@@ -122,7 +124,7 @@ final class KeyHistory {
   }
 
   /** Returns the order of the change of {@code vnode} relative to the one that the table shows. */
-  Order compareToNewest(int vnode) {
+  public Order compareToNewest(int vnode) {
     KeyChange newest = changes.getFirst();
     if (newest.vnode() == vnode) {
       return Order.NEWER;
@@ -133,6 +135,11 @@ final class KeyHistory {
             && options.unorderedRows() == KeyOrderOptions.UnorderedRows.BY_POSITION
         ? change.comparePosition(newest)
         : order;
+  }
+
+  /** Returns whether the table shows the change of {@code vnode}. */
+  public boolean isNewest(int vnode) {
+    return changes.getFirst().vnode() == vnode;
   }
 
   private @Nullable KeyChange findChange(int vnode) {

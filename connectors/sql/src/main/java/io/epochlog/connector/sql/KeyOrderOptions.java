@@ -35,7 +35,8 @@ public record KeyOrderOptions(
     BY_POSITION
   }
 
-  static KeyOrderOptions parse(ConnectorOptions options, Schema schema) {
+  /** Reads the options and validates them against {@code schema}. */
+  public static KeyOrderOptions parse(ConnectorOptions options, Schema schema) {
     return new KeyOrderOptions(
         options.findValue("version_column", name -> findVersionIndex(schema, name)).orElse(-1),
         options.getBoolean("normalized_keys", false),
@@ -49,7 +50,8 @@ public record KeyOrderOptions(
     return deletedKeys.equals(Optional.of(DeletedKeys.KEEP));
   }
 
-  boolean forgetsDeletedKeys() {
+  /** Returns whether {@code deleted_keys} is {@code forget}. */
+  public boolean forgetsDeletedKeys() {
     return deletedKeys.equals(Optional.of(DeletedKeys.FORGET));
   }
 

@@ -1,0 +1,162 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import com.google.common.io.ByteArrayDataOutput;
+import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.MergeFunction;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.core.schema.ColumnType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Jedis;
+
+/** Calls {@code commit.lua}. Lists travel as MessagePack, which the server decodes in one call. */
+final class CommitScript {
+  private static final int FALSE_TAG = 0xc2;
+  private static final int TRUE_TAG = 0xc3;
+  private static final int INT32_TAG = 0xd2;
+  private static final int SHORT_STRING_TAG = 0xa0;
+  private static final int MAX_SHORT_STRING_BYTES = 31;
+  private static final int STRING_TAG = 0xdb;
+  private static final int ARRAY_TAG = 0xdd;
+
+  /** Replaces the progress entry of {@code vnode}, which thereby advances by {@code rowCount}. */
+  record EntryUpdate(String vnode, String expectedEntry, String nextEntry, long rowCount) {}
+
+  private final ValkeyOptions options;
+  private final List<String> keys;
+  private final byte[] columnDefinitions;
+
+  CommitScript(ValkeyOptions options, SinkClaim claim, String statesKey) {
+    this.options = options;
+    KeySpace keySpace = options.keySpace();
+    List<String> fieldNames = new ArrayList<>();
+    List<String> internalNames = new ArrayList<>();
+    List<String> functionNames = new ArrayList<>();
+    List<Integer> sumCounts = new ArrayList<>();
+    int[] valueIndexes = options.listValueIndexes();
+    for (int index : valueIndexes) {
+      (options.isInternal(index) ? internalNames : fieldNames)
+          .add(options.schema().getColumn(index).name());
+      functionNames.add(selectFunctionName(options, index));
+      options
+          .aggregation()
+          .flatMap(aggregation -> aggregation.columns().get(index).sumCounts())
+          .ifPresent(
+              counts ->
+                  IntStream.of(index, counts.valueCountIndex(), counts.rowCountIndex())
+                      .forEach(column -> sumCounts.add(Ints.indexOf(valueIndexes, column) + 1)));
+    }
+    columnDefinitions = packValues(fieldNames, functionNames, sumCounts);
+    keys =
+        List.of(
+            keySpace.formatProgressKey(claim.sinkId().toString()),
+            keySpace.formatMetadataKey("counts", String.join(",", internalNames)),
+            statesKey,
+            PositionFilter.formatMovedKey(keySpace, claim.logId()));
+  }
+
+  /**
+   * Returns false, having changed nothing, if another connection has changed one of the key states.
+   */
+  boolean tryCommit(Jedis client, List<EntryUpdate> updates, ChangeFilter.Selection selection) {
+    List<String> progressFields = new ArrayList<>();
+    long rowCount = 0;
+    for (EntryUpdate update : updates) {
+      Collections.addAll(progressFields, update.vnode(), update.nextEntry());
+      rowCount += update.rowCount();
+    }
+    List<@Nullable ByteString> states = new ArrayList<>();
+    selection
+        .nextStates()
+        .forEach(
+            (key, state) -> {
+              states.add(key);
+              states.add(selection.storedStates().get(key));
+              states.add(state);
+            });
+    List<@Nullable Object> changes = new ArrayList<>();
+    for (Change change : selection.changes()) {
+      changes.add(change.key());
+      changes.add(change.isRetraction());
+      changes.addAll(change.values());
+    }
+    List<byte[]> arguments =
+        new ArrayList<>(
+            Script.encodeStrings(
+                List.of(
+                    options.keySpace().prefix(),
+                    options.aggregation().isPresent() ? "merge" : "upsert",
+                    Long.toString(rowCount))));
+    arguments.add(columnDefinitions);
+    arguments.add(
+        packValues(
+            Lists.transform(updates, EntryUpdate::vnode),
+            Lists.transform(updates, EntryUpdate::expectedEntry),
+            progressFields,
+            states,
+            selection.movedKeys(),
+            changes));
+    return Script.COMMIT.runScript(client, keys, arguments).equals(1L);
+  }
+
+  /** Returns a key of {@code MERGE_FUNCTIONS} in {@code merge.lua}. */
+  private static String selectFunctionName(ValkeyOptions options, int columnIndex) {
+    ColumnType type = options.schema().getColumn(columnIndex).type();
+    String otherOrder = type.isTemporal() ? "time" : "bytes";
+    String order = type.isNumber() ? "number" : otherOrder;
+    return switch (options
+        .aggregation()
+        .map(aggregation -> aggregation.getFunction(columnIndex))
+        .orElse(MergeFunction.LAST)) {
+      case COUNT, SUM -> type.isFloat() || type.scale() > 0 ? "add_decimals" : "add_integers";
+      case MIN -> "min_" + order;
+      case MAX -> "max_" + order;
+      case LAST, KEY, NULLABLE_KEY -> "replace";
+    };
+  }
+
+  private static byte[] packValues(Object... values) {
+    ByteArrayDataOutput output = ByteStreams.newDataOutput();
+    for (Object value : values) {
+      packValue(output, value);
+    }
+    return output.toByteArray();
+  }
+
+  /** A null becomes false, because a Lua array cannot hold nil. */
+  private static void packValue(ByteArrayDataOutput output, @Nullable Object value) {
+    switch (value == null ? Boolean.FALSE : value) {
+      case byte[] bytes -> {
+        if (bytes.length <= MAX_SHORT_STRING_BYTES) {
+          output.writeByte(SHORT_STRING_TAG | bytes.length);
+        } else {
+          output.writeByte(STRING_TAG);
+          output.writeInt(bytes.length);
+        }
+        output.write(bytes);
+      }
+      case String text -> packValue(output, text.getBytes(UTF_8));
+      case ByteString bytes -> packValue(output, bytes.toByteArray());
+      case Boolean flag -> output.writeByte(flag ? TRUE_TAG : FALSE_TAG);
+      case Integer number -> {
+        output.writeByte(INT32_TAG);
+        output.writeInt(number);
+      }
+      case List<?> elements -> {
+        output.writeByte(ARRAY_TAG);
+        output.writeInt(elements.size());
+        elements.forEach(element -> packValue(output, element));
+      }
+      case Object other ->
+          throw new IllegalArgumentException("cannot pack a value of " + other.getClass());
+    }
+  }
+}

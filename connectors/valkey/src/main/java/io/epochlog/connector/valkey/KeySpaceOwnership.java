@@ -1,0 +1,263 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipChecks;
+import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.WriterRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Transaction;
+
+/**
+ * Makes a claim's sink a recorded writer of its key space, unless another writer has the same
+ * input. The comparison reads files and calls the coordinator, so it runs under WATCH and not in a
+ * script.
+ */
+final class KeySpaceOwnership {
+  /** The field of a progress hash that makes every claim and commit fail. */
+  static final String FENCED_FIELD = "fenced";
+
+  private final Jedis client;
+  private final KeySpace keySpace;
+  private final SinkClaim claim;
+  private final OwnershipContext context;
+  private final String ownField;
+  private final String progressKey;
+
+  KeySpaceOwnership(Jedis client, KeySpace keySpace, SinkClaim claim) {
+    this.client = client;
+    this.keySpace = keySpace;
+    this.claim = claim;
+    context = claim.ownershipContext().orElseThrow();
+    ownField = RecordedWriter.formatField(claim.sinkId(), keySpace);
+    progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
+  }
+
+  /**
+   * Records the sink, unless its record is current.
+   *
+   * @param start the progress that stands in for the sink's own
+   * @throws SinkException of kind {@code REJECTED} if the sink may not write the keys
+   */
+  void acquireKeySpace(List<VnodeProgress> start) throws SinkException, IOException {
+    if (!context.isRecording()) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          FeatureLevel.V0_4.describeRequirement("a valkey sink"),
+          null);
+    }
+    boolean isAcquired = false;
+    while (!isAcquired) {
+      client.watch(RecordedWriter.RECORDS_KEY);
+      isAcquired = tryAcquireKeySpace(start);
+      client.unwatch();
+    }
+  }
+
+  /**
+   * Returns false if another connection has changed a record, or a displaced sink has committed.
+   */
+  private boolean tryAcquireKeySpace(List<VnodeProgress> start) throws SinkException, IOException {
+    List<RecordedWriter> others = RecordedWriter.readWriters(client, keySpace);
+    Optional<RecordedWriter> own =
+        others.stream().filter(writer -> writer.field().equals(ownField)).findFirst();
+    own.ifPresent(others::remove);
+    WriterRecord record = own.map(RecordedWriter::record).orElse(WriterRecord.getDefaultInstance());
+    if (context.adoption().getReplayPermitCount() > record.getAdoption().getReplayPermitCount()) {
+      return tryStoreRecord(OwnershipChecks.fetchJob(claim), List.of());
+    }
+    if (client.hexists(progressKey, FENCED_FIELD)) {
+      throw OwnershipChecks.createStop(
+          claim,
+          "another sink has taken over %s while it had no keys; remove one of the two sinks"
+              .formatted(describeKeys()),
+          SharingRules.REPLAY_OPTION);
+    }
+    if (own.isPresent()
+        && record.getInputDigest()
+            == OwnershipContext.computeInputDigest(context.job(), context.splitCount())) {
+      checkPredecessors(others, start);
+      return true;
+    }
+    JobRecord job = OwnershipChecks.fetchJob(claim);
+    Optional<JobRecord> accepted = own.isPresent() ? own.get().readInput(client) : Optional.empty();
+    List<JobRecord> catalog = others.isEmpty() ? List.of() : context.catalog().listJobs();
+    List<RecordedWriter> displaced = new ArrayList<>();
+    for (RecordedWriter other : others) {
+      boolean isPresent = other.isPresentIn(catalog);
+      boolean hasEnded = !isPresent && other.isListedIn(catalog);
+      if (!isPresent && isDisplaceable(other, hasEnded)) {
+        // A live sink of another cluster stays a writer if its input is disjoint.
+        if (hasEnded || findConflict(other, job, accepted, false).isPresent()) {
+          displaced.add(other);
+        }
+      } else {
+        Optional<String> conflict = findConflict(other, job, accepted, hasEnded);
+        if (conflict.isPresent()) {
+          throw createStop(conflict.get());
+        }
+      }
+    }
+    others.removeAll(displaced);
+    checkPredecessors(others, start);
+    for (RecordedWriter other : displaced) {
+      client.watch(other.getProgressKey());
+      if (ServerChecks.hasKeys(client, other.getKeySpace())) {
+        return false;
+      }
+    }
+    return tryStoreRecord(job, displaced);
+  }
+
+  /** Fences an ended sink first, whose readers may still be running. */
+  private boolean isDisplaceable(RecordedWriter other, boolean hasEnded) {
+    if (hasEnded) {
+      client.hset(other.getProgressKey(), FENCED_FIELD, "");
+    }
+    return !ServerChecks.hasKeys(client, other.getKeySpace());
+  }
+
+  private Optional<String> findConflict(
+      RecordedWriter writer, JobRecord job, Optional<JobRecord> accepted, boolean hasEnded)
+      throws SinkException, IOException {
+    if (isSameLog(writer)) {
+      return hasEnded
+          ? Optional.empty()
+          : Optional.of(
+              "%s already writes %s, which would get each row twice"
+                  .formatted(writer.describeSink(), describeKeys()));
+    }
+    Optional<JobRecord> known = context.catalog().findJob(writer.record().getLogId());
+    Optional<JobRecord> otherJob = known.isPresent() ? known : writer.readInput(client);
+    if (otherJob.isEmpty()) {
+      return Optional.of(
+          "%s has written %s, and the record of its input is missing"
+              .formatted(writer.describeSink(), describeKeys()));
+    }
+    SharingRules rules = context.rules();
+    SharingRules.OtherWriter other =
+        new SharingRules.OtherWriter(
+            otherJob.get(),
+            !hasEnded,
+            writer.record().getShardCount(),
+            describeKeys(),
+            writer.record().getSinkId());
+    Optional<String> input =
+        accepted.isPresent()
+            ? rules.findAddedReplay(
+                other,
+                accepted.get(),
+                job.getSpec(),
+                OwnershipChecks.listAddedSplitIds(accepted.get(), job))
+            : rules.findReplayedInput(other, job.getSpec(), SharingRules.listSplitIds(job));
+    if (input.isPresent()
+        || accepted.isPresent()
+        || !SharingRules.needsFixedShards(context.sink())) {
+      return input.map(
+          name ->
+              OwnershipChecks.describeReplay(
+                  job, name, keySpace.prefix() + "*", writer.describeSink()));
+    }
+    return other.shardCount() == context.sink().getShardCount()
+            && writer.record().getShardIndex() != claim.shardIndex()
+        ? Optional.of(SharingRules.describeShardOrderConflict(other, job.getSpec()))
+        : rules.findShardConflict(
+            other,
+            job.getSpec(),
+            SharingRules.countSplitRanges(job),
+            context.sink(),
+            context.adoption().getRowsMoved());
+  }
+
+  /** Two sinks of one log have the same sequences, so their progress shows any common row. */
+  private void checkPredecessors(List<RecordedWriter> others, List<VnodeProgress> start)
+      throws SinkException {
+    for (RecordedWriter other : others) {
+      if (!isSameLog(other) || context.adoption().getReplayPermitCount() > 0) {
+        continue;
+      }
+      List<VnodeProgress> own = ValkeyConnection.readProgress(client, progressKey, claim.vnodes());
+      List<VnodeProgress> written =
+          ValkeyConnection.readProgress(client, other.getProgressKey(), claim.vnodes());
+      for (int index = 0; index < own.size(); index++) {
+        VnodeProgress next = own.get(index).isMissing() ? start.get(index) : own.get(index);
+        if (!next.isMissing() && next.nextSequence() < written.get(index).nextSequence()) {
+          throw createStop(
+              "this sink would replay rows into %s: it starts at sequence %d of vnode %d, and %s has written the rows below %d"
+                  .formatted(
+                      describeKeys(),
+                      next.nextSequence(),
+                      next.vnode(),
+                      other.describeSink(),
+                      written.get(index).nextSequence()));
+        }
+      }
+    }
+  }
+
+  private boolean tryStoreRecord(JobRecord job, List<RecordedWriter> displaced) {
+    String sinkId = claim.sinkId().toString();
+    WriterRecord record =
+        WriterRecord.newBuilder()
+            .setSinkId(sinkId)
+            .setSinkName(context.sink().getName())
+            .setLogId(claim.logId().toString())
+            .setJobName(context.job().getName())
+            .setShardIndex(claim.shardIndex())
+            .setShardCount(context.sink().getShardCount())
+            .setTableName(keySpace.prefix())
+            .setInputDigest(OwnershipChecks.computeDigest(job))
+            .setAdoption(context.adoption())
+            .build();
+    JobRecord input =
+        job.toBuilder()
+            .clearTargets()
+            .addAllTargets(
+                job.getTargetsList().stream()
+                    .filter(target -> target.getSinkId().equals(sinkId) && !target.hasLastEpoch())
+                    .toList())
+            .build();
+    try (Transaction transaction = client.multi()) {
+      for (RecordedWriter other : displaced) {
+        transaction.hset(other.getProgressKey(), FENCED_FIELD, "");
+        transaction.hdel(RecordedWriter.RECORDS_KEY, other.field());
+        transaction.hdel(RecordedWriter.INPUTS_KEY, other.field());
+      }
+      transaction.hdel(progressKey, FENCED_FIELD);
+      transaction.hset(
+          RecordedWriter.RECORDS_KEY.getBytes(UTF_8),
+          ownField.getBytes(UTF_8),
+          record.toByteArray());
+      transaction.hset(
+          RecordedWriter.INPUTS_KEY.getBytes(UTF_8), ownField.getBytes(UTF_8), input.toByteArray());
+      return transaction.exec() != null;
+    }
+  }
+
+  private boolean isSameLog(RecordedWriter writer) {
+    return writer.record().getLogId().equals(claim.logId().toString());
+  }
+
+  private SinkException createStop(String reason) {
+    return OwnershipChecks.createStop(
+        claim,
+        reason,
+        reason.contains(SharingRules.ROWS_MOVED_OPTION)
+            ? SharingRules.ROWS_MOVED_OPTION
+            : SharingRules.REPLAY_OPTION);
+  }
+
+  private String describeKeys() {
+    return "key_prefix \"" + keySpace.prefix() + "\"";
+  }
+}

@@ -1,0 +1,78 @@
+package io.epochlog.connector.valkey;
+
+import io.epochlog.client.connector.SinkException;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.Optional;
+import java.util.Properties;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.ScanParams;
+import redis.clients.jedis.resps.ScanResult;
+
+/** Reads facts about a server, and changes nothing. */
+final class ServerChecks {
+  private static final int MIN_MAJOR_VERSION = 7;
+  private static final int SCAN_KEY_COUNT = 1000;
+
+  private ServerChecks() {}
+
+  /**
+   * Checks that the server keeps what the sink writes.
+   *
+   * @return an id that changes when the server restarts or is promoted
+   */
+  static String identifyPrimary(Jedis client, ServerAddress address)
+      throws SinkException, IOException {
+    Properties info = new Properties();
+    info.load(new StringReader(client.info().replace("\\", "/")));
+    if (!info.getProperty("role", "").equals("master")) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          address + " is a replica; url must lead to the primary",
+          null);
+    }
+    Optional<String> problem = findProblem(info);
+    if (problem.isPresent()) {
+      throw new SinkException(SinkException.Kind.REJECTED, address + " " + problem.get(), null);
+    }
+    return info.getProperty("run_id") + "/" + info.getProperty("master_replid");
+  }
+
+  /** Returns whether the server has a key of {@code keySpace}. It may scan every key. */
+  static boolean hasKeys(Jedis client, KeySpace keySpace) {
+    ScanParams parameters =
+        new ScanParams().match(keySpace.formatScanPattern()).count(SCAN_KEY_COUNT);
+    byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
+    while (true) {
+      ScanResult<byte[]> page = client.scan(cursor, parameters);
+      if (page.getResult().stream().anyMatch(keySpace::containsKey)) {
+        return true;
+      }
+      if (page.isCompleteIteration()) {
+        return false;
+      }
+      cursor = page.getCursorAsBytes();
+    }
+  }
+
+  private static Optional<String> findProblem(Properties info) {
+    String version = info.getProperty("redis_version", "0");
+    String policy = info.getProperty("maxmemory_policy", "");
+    if (Integer.parseInt(version.split("\\.", 2)[0]) < MIN_MAJOR_VERSION) {
+      return Optional.of(
+          "has version %s; expected Valkey, or Redis 7.0 or later".formatted(version));
+    }
+    if (info.getProperty("cluster_enabled", "0").equals("1")) {
+      return Optional.of("runs in cluster mode; list standalone servers as the shards in url");
+    }
+    if (policy.startsWith("allkeys")) {
+      return Optional.of(
+          "may evict the sink's keys under maxmemory-policy %s; set maxmemory-policy to noeviction or to a volatile policy"
+              .formatted(policy));
+    }
+    return info.getProperty("aof_enabled", "0").equals("1")
+        ? Optional.empty()
+        : Optional.of(
+            "has no append-only file, so a restart can lose more rows than the log retains; set appendonly to yes");
+  }
+}

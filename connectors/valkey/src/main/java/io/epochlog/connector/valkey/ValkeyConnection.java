@@ -1,0 +1,274 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Lists;
+import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Jedis;
+
+/**
+ * One sink task's connection. A script blocks the server's readers, so a commit runs as several
+ * short scripts. Each applies all changes of some vnodes together with their progress. After a
+ * failure between two of them, the next claim shows which vnodes have advanced.
+ */
+final class ValkeyConnection implements SinkConnection {
+  /** A script takes no further vnode once it has this many changes or vnodes. */
+  private static final int SCRIPT_ITEM_COUNT = 128;
+
+  private static final int SCRIPT_HEAP_BYTES = 64 << 10;
+
+  private final ValkeyOptions options;
+  private final SinkClaim claim;
+  private final @Nullable ChangeFilter filter;
+  private final ValkeySession session;
+  private final ChangeEncoder encoder;
+  private final CommitScript commitScript;
+  private final String progressKey;
+
+  /** Distinguishes the connections of one generation. */
+  private final String token = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
+
+  private final ChangeBuffer buffer = new ChangeBuffer();
+  private final List<VnodeProgress> progress = new ArrayList<>();
+  private long recordedTimeline;
+
+  ValkeyConnection(ValkeyOptions options, SinkClaim claim, @Nullable ChangeFilter filter) {
+    this.options = options;
+    this.claim = claim;
+    this.filter = filter;
+    session = ValkeySession.createForSinkTask(options, claim.shardIndex());
+    encoder = new ChangeEncoder(options);
+    progressKey = options.keySpace().formatProgressKey(claim.sinkId().toString());
+    commitScript =
+        new CommitScript(options, claim, filter == null ? progressKey : filter.getStatesKey());
+  }
+
+  /** Returns the stored progress of each of {@code vnodes}, which can be missing. */
+  static List<VnodeProgress> readProgress(Jedis client, String progressKey, VnodeRange vnodes) {
+    List<VnodeProgress> stored = new ArrayList<>();
+    for (int start = vnodes.start(); start < vnodes.end(); start += 4 * SCRIPT_ITEM_COUNT) {
+      String[] fields =
+          IntStream.range(start, Math.min(vnodes.end(), start + 4 * SCRIPT_ITEM_COUNT))
+              .mapToObj(Integer::toString)
+              .toArray(String[]::new);
+      for (String entry : client.hmget(progressKey, fields)) {
+        stored.add(parseEntry(vnodes.start() + stored.size(), entry));
+      }
+    }
+    return stored;
+  }
+
+  @Override
+  public void setMemoryLimit(long limitBytes) {
+    buffer.setLimitBytes(limitBytes);
+  }
+
+  @Override
+  public void setRecordedStore(StoreIdentity store) {
+    recordedTimeline = store.timeline();
+  }
+
+  @Override
+  public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    return session.runCall(
+        client -> {
+          ServerChecks.identifyPrimary(client, options.shards().get(claim.shardIndex()));
+          if (claim.ownershipContext().isPresent()) {
+            new KeySpaceOwnership(client, options.keySpace(), claim).acquireKeySpace(initial);
+          }
+          for (List<VnodeProgress> part : Lists.partition(initial, SCRIPT_ITEM_COUNT)) {
+            List<String> arguments =
+                new ArrayList<>(List.of(Long.toString(claim.generation().value()), token));
+            for (VnodeProgress start : part) {
+              Collections.addAll(
+                  arguments,
+                  Integer.toString(start.vnode()),
+                  start.isMissing() ? "" : formatPosition(start));
+            }
+            for (Object entry :
+                (List<?>)
+                    Script.CLAIM.runScript(
+                        client, List.of(progressKey), Script.encodeStrings(arguments))) {
+              progress.add(
+                  parseEntry(
+                      claim.vnodes().start() + progress.size(),
+                      entry instanceof byte[] bytes ? new String(bytes, UTF_8) : null));
+            }
+          }
+          return List.copyOf(progress);
+        });
+  }
+
+  /**
+   * All servers count as one system. Every copy of a database has each script whole or not at all,
+   * so the log can repair whichever one becomes the primary.
+   */
+  @Override
+  public StoreIdentity identifyStore() throws SinkException {
+    return session.runCall(
+        client -> {
+          String primaryId =
+              ServerChecks.identifyPrimary(client, options.shards().get(claim.shardIndex()));
+          long timeline =
+              (Long)
+                  Script.TIMELINE.runScript(
+                      client,
+                      List.of(progressKey),
+                      Script.encodeStrings(List.of(primaryId, Long.toString(recordedTimeline))));
+          return new StoreIdentity(
+              "valkey", timeline, options.keySpace().prefix(), "", "", primaryId);
+        });
+  }
+
+  @Override
+  public boolean hasRowsWithoutProgress() throws SinkException {
+    return session.runCall(
+        client ->
+            ServerChecks.hasKeys(client, options.keySpace())
+                && !client.hexists(progressKey, "sequence_sum"));
+  }
+
+  @Override
+  public List<VnodeProgress> readClaimedProgress() throws SinkException {
+    List<VnodeProgress> stored =
+        session.runCall(client -> readProgress(client, progressKey, claim.vnodes()));
+    return stored.equals(progress) ? stored : List.of();
+  }
+
+  @Override
+  public OptionalLong readSequenceSum() throws SinkException {
+    return session.runCall(
+        client ->
+            OptionalLong.of(
+                Long.parseLong(
+                    Objects.requireNonNullElse(client.hget(progressKey, "sequence_sum"), "0"))));
+  }
+
+  @Override
+  public void writeRows(RowBatch rows) throws SinkException {
+    addChanges(rows.getRowCount(), row -> encoder.encodeRow(rows, row));
+  }
+
+  @Override
+  public boolean writeChanges(ChangeBatch changes) throws SinkException {
+    addChanges(changes.getRows().getRowCount(), row -> encoder.encodeChange(changes, row));
+    return true;
+  }
+
+  @Override
+  public void commitRows(List<ProgressUpdate> updates) throws SinkException {
+    for (ProgressUpdate update : updates) {
+      VnodeProgress current = progress.get(update.progress().vnode() - claim.vnodes().start());
+      if (current.nextSequence() != update.expectedSequence()) {
+        throw new SinkException(
+            SinkException.Kind.FENCED,
+            "vnode %d has sequence %d; expected %d"
+                .formatted(current.vnode(), current.nextSequence(), update.expectedSequence()),
+            null);
+      }
+    }
+    session.runCall(
+        client -> {
+          Iterator<ProgressUpdate> remaining = updates.iterator();
+          while (remaining.hasNext()) {
+            commitNextVnodes(client, remaining);
+          }
+          buffer.clearChanges();
+          return true;
+        });
+  }
+
+  @Override
+  public void abort() {
+    session.close();
+  }
+
+  @Override
+  public void close() {
+    try (session) {
+      buffer.clearChanges();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void addChanges(int rowCount, IntFunction<Change> changeByRow) throws SinkException {
+    try {
+      for (int row = 0; row < rowCount; row++) {
+        buffer.addChange(changeByRow.apply(row));
+      }
+    } catch (IOException e) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          "cannot write a large transaction to a temporary file: " + e,
+          e);
+    }
+  }
+
+  private void commitNextVnodes(Jedis client, Iterator<ProgressUpdate> updates)
+      throws IOException, SinkException {
+    List<CommitScript.EntryUpdate> entries = new ArrayList<>();
+    List<Change> changes = new ArrayList<>();
+    long heapBytes = 0;
+    while (updates.hasNext()
+        && Math.max(entries.size(), changes.size()) < SCRIPT_ITEM_COUNT
+        && heapBytes < SCRIPT_HEAP_BYTES) {
+      VnodeProgress next = updates.next().progress();
+      VnodeProgress previous = progress.set(next.vnode() - claim.vnodes().start(), next);
+      entries.add(
+          new CommitScript.EntryUpdate(
+              Integer.toString(next.vnode()),
+              formatEntry(previous),
+              formatEntry(next),
+              next.nextSequence() - previous.nextSequence()));
+      for (Change change : buffer.readChanges(next.vnode())) {
+        changes.add(change);
+        heapBytes += change.estimateHeapBytes();
+      }
+    }
+    ChangeFilter.Selection selection;
+    do {
+      selection =
+          filter == null || changes.isEmpty()
+              ? ChangeFilter.Selection.selectAll(changes)
+              : filter.selectChanges(client, changes);
+    } while (!commitScript.tryCommit(client, entries, selection));
+  }
+
+  private String formatEntry(VnodeProgress position) {
+    return claim.generation().value() + " " + token + " " + formatPosition(position);
+  }
+
+  private static String formatPosition(VnodeProgress position) {
+    return position.epoch().value() + " " + position.nextSequence();
+  }
+
+  private static VnodeProgress parseEntry(int vnode, @Nullable String entry) {
+    if (entry == null) {
+      return VnodeProgress.createMissing(vnode);
+    }
+    String[] parts = entry.split(" ", 4);
+    return new VnodeProgress(vnode, new Epoch(Long.parseLong(parts[2])), Long.parseLong(parts[3]));
+  }
+}

@@ -1,0 +1,100 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonPrimitive;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The text of values in keys and fields. */
+final class ValueText {
+  private ValueText() {}
+
+  static byte @Nullable [] formatValue(ColumnVector column, int row) {
+    if (column.isNull(row)) {
+      return null;
+    }
+    return column.getDefinition().type().isVariableWidth()
+        ? column.getBytes(row)
+        : formatScalar(column, row).getBytes(UTF_8);
+  }
+
+  /** Returns the text of the negation of a finite {@code number}. */
+  static byte[] negateNumber(byte[] number) {
+    return new BigDecimal(new String(number, UTF_8)).negate().toPlainString().getBytes(UTF_8);
+  }
+
+  /**
+   * Returns a number that has the order of the values of {@code type}, unless {@code value} is none
+   * or is not finite.
+   */
+  static Optional<BigDecimal> parseVersion(ColumnType type, byte[] value) {
+    String text = new String(value, UTF_8);
+    try {
+      if (type.equals(ColumnType.TIMESTAMP)) {
+        Instant time = Instant.parse(text);
+        return Optional.of(
+            BigDecimal.valueOf(time.getEpochSecond()).add(BigDecimal.valueOf(time.getNano(), 9)));
+      }
+      return Optional.of(
+          type.equals(ColumnType.DATE)
+              ? BigDecimal.valueOf(LocalDate.parse(text).toEpochDay())
+              : new BigDecimal(text));
+    } catch (NumberFormatException | DateTimeParseException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns the key columns of {@code schema} as a JSON object. */
+  static String formatJsonKey(Schema schema, List<byte @Nullable []> values) {
+    JsonObject object = new JsonObject();
+    for (int index = 0; index < values.size(); index++) {
+      Column column = schema.getColumn(schema.getKeyIndexes()[index]);
+      byte[] value = values.get(index);
+      object.add(column.name(), value == null ? null : convertToJson(column.type(), value));
+    }
+    return object.toString();
+  }
+
+  private static JsonPrimitive convertToJson(ColumnType type, byte[] value) {
+    String text =
+        type.equals(ColumnType.BYTES)
+            ? Base64.getEncoder().encodeToString(value)
+            : new String(value, UTF_8);
+    if (type.isNumber() && parseVersion(type, value).isPresent()) {
+      return new JsonPrimitive(new BigDecimal(text));
+    }
+    return type.equals(ColumnType.BOOLEAN)
+        ? new JsonPrimitive(Boolean.valueOf(text))
+        : new JsonPrimitive(text);
+  }
+
+  private static String formatScalar(ColumnVector column, int row) {
+    return switch (column.getDefinition().type().kind()) {
+      case INT8, INT16, INT32, INT64 -> Long.toString(column.getLong(row));
+      case FLOAT32 -> removeExponent(Float.toString(column.getFloat(row)));
+      case FLOAT64 -> removeExponent(Double.toString(column.getDouble(row)));
+      case DECIMAL -> column.getDecimal(row).toPlainString();
+      default -> String.valueOf(column.getObject(row));
+    };
+  }
+
+  private static String removeExponent(String number) {
+    return switch (number) {
+      case "NaN", "Infinity", "-Infinity" -> number;
+      case "-0.0" -> "-0";
+      default -> new BigDecimal(number).stripTrailingZeros().toPlainString();
+    };
+  }
+}

@@ -1,0 +1,84 @@
+package io.epochlog.connector.valkey;
+
+import static io.epochlog.client.connector.SinkException.Kind.FENCED;
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.FakeCatalog;
+import io.epochlog.testing.SinkDriver;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest extends ValkeyFixture {
+  private static final Schema SCHEMA = createSchema("int64");
+
+  private final FakeCatalog catalog = new FakeCatalog();
+
+  @Test
+  void stopsReplayFromAnotherClusterUntilItIsAllowed() throws Exception {
+    writeRow(submitJob(catalog, "a"));
+    FakeCatalog.FakeJob second = submitJob(new FakeCatalog(), "a");
+    assertFailure(REJECTED, "--allow-replay", () -> writeRow(second));
+    assertThat(
+            new ValkeySinkFactory()
+                .createSink(createUpsertOptions(), SCHEMA)
+                .readWriters(List.of())
+                .foreignJobs())
+        .hasSize(1);
+    second.allowReplay();
+    writeRow(second);
+    assertThat(writeRow(second).getCommittedRowCount()).isEqualTo(2);
+  }
+
+  @Test
+  void sharesKeysUntilAddedInputOverlaps() throws Exception {
+    writeRow(submitJob(catalog, "a"));
+    FakeCatalog.FakeJob second = submitJob(catalog, "b");
+    writeRow(second);
+    second.addSplit("a");
+    assertFailure(REJECTED, "would replay", () -> writeRow(second));
+  }
+
+  @Test
+  void takesOverDeletedKeysAndFencesTheirWriter() throws Exception {
+    FakeCatalog.FakeJob first = submitJob(catalog, "a");
+    SinkDriver stale = writeRow(first);
+    openClient().del("card:k");
+    writeRow(submitJob(new FakeCatalog(), "a"));
+    assertFailure(FENCED, "taken over", stale.addRow(0, "k", 2)::commitRows);
+    assertFailure(REJECTED, "taken over", () -> writeRow(first));
+  }
+
+  @Test
+  void startsLaterSinkOfOneJobOnlyAfterTheRowsOfTheRemovedOne() throws Exception {
+    FakeCatalog.FakeJob job = submitJob(catalog, "a");
+    SinkDriver stale = writeRow(job);
+    job.removeSink();
+    job.addSink(createUpsertOptions());
+    assertFailure(REJECTED, "rows below 1", () -> writeRow(job));
+    try (SinkDriver next = job.createDriver(0)) {
+      assertThat(next.claimVnodesFrom(_ -> 1)).noneMatch(VnodeProgress::isMissing);
+    }
+    assertFailure(FENCED, "removed", stale.addRow(0, "k", 2)::commitRows);
+  }
+
+  @Test
+  void findsOverlapOfNestedPrefixesByColumnCount() {
+    assertThat(new KeySpace("card:", 1).overlaps(new KeySpace("card:hour:", 1))).isFalse();
+    assertThat(new KeySpace("card:", 2).overlaps(new KeySpace("card:hour:", 1))).isTrue();
+    assertThat(new KeySpace("card1", 1).overlaps(new KeySpace("card", 1))).isTrue();
+  }
+
+  private FakeCatalog.FakeJob submitJob(FakeCatalog cluster, String splitId) {
+    return cluster.submitJob(SCHEMA, splitId).addSink(createUpsertOptions());
+  }
+
+  private SinkDriver writeRow(FakeCatalog.FakeJob job) throws SinkException {
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "k", 1).commitRows();
+    return driver;
+  }
+}

@@ -1,0 +1,221 @@
+package io.epochlog.connector.valkey;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
+import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.config.LocalPorts;
+import io.epochlog.testing.FakeCatalog;
+import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.ValkeyServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import redis.clients.jedis.Jedis;
+
+class ServerFaultTest extends ValkeyFixture {
+  private static final Schema SCHEMA = createSchema("int64");
+
+  @Test
+  void writesNothingIfLaterKeyIsNoHash() throws Exception {
+    assertAtomicFailure(
+        client -> client.set("card:b", "text"),
+        REJECTED,
+        "WRONGTYPE",
+        client -> client.del("card:b"));
+  }
+
+  @Test
+  void writesNothingIfLaterFieldIsNoNumber() throws Exception {
+    assertAtomicFailure(
+        client -> client.hset("card:b", "v0", "0x10"),
+        REJECTED,
+        "field v0",
+        client -> client.del("card:b"));
+  }
+
+  @Test
+  void writesNothingIfLaterKeyIsReadOnly() throws Exception {
+    assertAtomicFailure(
+        client -> client.aclSetUser("default", "resetkeys", "~epochlog:*", "~card:a", "%R~card:b"),
+        REJECTED,
+        "NOPERM",
+        client -> client.aclSetUser("default", "allkeys"));
+  }
+
+  @Test
+  void writesNothingIfMemoryIsFull() throws Exception {
+    assertAtomicFailure(
+        client -> client.configSet("maxmemory", "1"),
+        RETRYABLE,
+        "OOM",
+        client -> client.configSet("maxmemory", "0"));
+  }
+
+  @Test
+  void keepsProgressEqualToRowsIfMemoryFillsDuringCommit() throws Exception {
+    Schema schema = createSchema("string");
+    SinkDriver driver = openDriver(createUpsertOptions(), schema);
+    Jedis client = openClient();
+    client.configSet("maxmemory", "8mb");
+    for (int row = 0; row < 3000; row++) {
+      driver.addRow(row % VNODES.end(), "k" + row, "x".repeat(5000));
+    }
+    assertFailure(RETRYABLE, "OOM", driver::commitRows);
+    client.configSet("maxmemory", "0");
+    assertThat(openDriver(createUpsertOptions(), schema).getCommittedRowCount())
+        .isPositive()
+        .isEqualTo(client.keys("card:*").size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"appendonly, no", "maxmemory-policy, allkeys-lru"})
+  void refusesServerThatCanLoseKeys(String setting, String value) throws Exception {
+    SinkDriver running = openSumDriver();
+    openClient().configSet(setting, value);
+    assertFailure(REJECTED, setting, this::openSumDriver);
+    assertFailure(REJECTED, setting, running.getConnection()::identifyStore);
+  }
+
+  @Test
+  void raisesTimelineEvenIfRestartLosesThePreviousIncrement() throws Exception {
+    StoreIdentity previous = openSumDriver().getConnection().identifyStore();
+    AutoCloseable restorePoint = server.createRestorePoint();
+    for (int restart = 0; restart < 2; restart++) {
+      assertThat(openSumDriver().getConnection().identifyStore()).isEqualTo(previous);
+      restorePoint.close();
+      StoreIdentity next = openSumDriver().getConnection().identifyStore();
+      assertThat(next.timeline()).isGreaterThan(previous.timeline());
+      previous = next;
+    }
+  }
+
+  @Test
+  void authenticatesWithPasswordFile() throws Exception {
+    openClient()
+        .aclSetUser(
+            "loader",
+            "on",
+            ">secret",
+            "~card:*",
+            "~epochlog:*",
+            "+@hash",
+            "+@scripting",
+            "+@transaction",
+            "+@connection",
+            "+del",
+            "+scan",
+            "+info",
+            "+time");
+    Path file = Files.writeString(directory.resolve("password"), "outdated\n");
+    ConnectorOptions options =
+        createUpsertOptions()
+            .withOption("user", "loader")
+            .withOption("password_file", file.toString());
+    FakeCatalog.FakeJob job = new FakeCatalog().submitJob(SCHEMA, "split").addSink(options);
+    assertFailure(RETRYABLE, "WRONGPASS", () -> claimVnodes(job.createDriver(0)));
+    Files.writeString(file, "secret\n");
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "a", 1).commitRows();
+    assertThat(driver.getConnection().identifyStore().timeline()).isPositive();
+    assertThat(openClient().hget("card:a", "v0")).isEqualTo("1");
+  }
+
+  @Test
+  void verifiesCertificateAndHostName() throws Exception {
+    String key = directory.resolve("key.pem").toString();
+    String certificate = directory.resolve("certificate.pem").toString();
+    assertThat(
+            new ProcessBuilder(
+                    "openssl",
+                    "req",
+                    "-x509",
+                    "-newkey",
+                    "rsa:2048",
+                    "-nodes",
+                    "-subj",
+                    "/CN=test",
+                    "-addext",
+                    "subjectAltName=IP:127.0.0.1",
+                    "-keyout",
+                    key,
+                    "-out",
+                    certificate)
+                .start()
+                .waitFor())
+        .isZero();
+    int port = LocalPorts.findFreeRange(1);
+    try (ValkeyServer secured =
+            new ValkeyServer(
+                product,
+                directory.resolve("tls"),
+                "--tls-port",
+                Integer.toString(port),
+                "--tls-cert-file",
+                certificate,
+                "--tls-key-file",
+                key,
+                "--tls-auth-clients",
+                "no");
+        Jedis client = secured.openClient()) {
+      ConnectorOptions untrusting =
+          createUpsertOptions().withOption("url", "rediss://127.0.0.1:" + port + "/2");
+      ConnectorOptions trusting = untrusting.withOption("ca_file", certificate);
+      assertFailure(RETRYABLE, "certification path", () -> openDriver(untrusting, SCHEMA));
+      assertFailure(
+          RETRYABLE,
+          "No name matching",
+          () -> openDriver(trusting.withOption("url", "rediss://localhost:" + port), SCHEMA));
+      openDriver(trusting, SCHEMA).addRow(0, "a", 1).commitRows();
+      client.select(2);
+      assertThat(client.hget("card:a", "v0")).isEqualTo("1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "mode, append, GROUP BY",
+    "url, redis://:secret@localhost, password_env",
+    "key_prefix, epochlog:x, reserved",
+    "ca_file, ca.pem, rediss://"
+  })
+  void refusesInvalidOption(String key, String value, String message) {
+    assertThatThrownBy(
+            () ->
+                new ValkeySinkFactory()
+                    .createSink(createUpsertOptions().withOption(key, value), SCHEMA))
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageContaining(message)
+        .hasMessageNotContaining("secret");
+  }
+
+  private SinkDriver openSumDriver() throws SinkException {
+    return openDriver(createGroupedOptions(SUM), SCHEMA);
+  }
+
+  private void assertAtomicFailure(
+      Consumer<Jedis> fault, SinkException.Kind kind, String message, Consumer<Jedis> repair)
+      throws SinkException {
+    Jedis client = openClient();
+    SinkDriver driver = openSumDriver().addRow(0, "a", 1).addRow(0, "b", 2);
+    fault.accept(client);
+    assertFailure(kind, message, driver::commitRows);
+    repair.accept(client);
+    assertThat(client.exists("card:a")).isFalse();
+    SinkDriver next = openSumDriver();
+    assertThat(next.getCommittedRowCount()).isZero();
+    next.addRow(0, "a", 1).addRow(0, "b", 2).commitRows();
+    assertThat(client.hget("card:a", "v0")).isEqualTo("1");
+    assertThat(next.getConnection().readSequenceSum()).hasValue(2);
+  }
+}

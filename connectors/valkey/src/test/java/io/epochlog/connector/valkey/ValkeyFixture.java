@@ -1,0 +1,116 @@
+package io.epochlog.connector.valkey;
+
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryGrouping;
+import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.ValkeyServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Jedis;
+
+/** Runs each test of a subclass against a new server of Valkey, and one of Redis. */
+@ParameterizedClass
+@ValueSource(strings = {"valkey", "redis"})
+@Timeout(60)
+abstract class ValkeyFixture {
+  static final VnodeRange VNODES = new VnodeRange(0, 300);
+
+  @Parameter String product = "";
+  @TempDir Path directory;
+  @AutoClose ValkeyServer server;
+  final SinkClaim claim =
+      new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES);
+  private final List<AutoCloseable> resources = new ArrayList<>();
+
+  static ConnectorOptions createOptions(String... urls) {
+    return ConnectorOptions.create("valkey", Path.of("/"))
+        .withOption("url", urls)
+        .withOption("key_prefix", "card:");
+  }
+
+  /**
+   * Returns a schema with the string key {@code id}, and the columns {@code v0}, {@code v1} and so
+   * on.
+   */
+  static Schema createSchema(String... valueTypes) {
+    List<Column> columns = new ArrayList<>(List.of(new Column("id", ColumnType.STRING)));
+    for (String type : valueTypes) {
+      columns.add(new Column("v" + (columns.size() - 1), ColumnType.parse(type)));
+    }
+    return new Schema(columns, List.of("id"));
+  }
+
+  static void assertFailure(SinkException.Kind kind, String message, ThrowingCallable call) {
+    assertThatExceptionOfType(SinkException.class)
+        .isThrownBy(call)
+        .withMessageContaining(message)
+        .extracting(SinkException::getKind)
+        .isEqualTo(kind);
+  }
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server = new ValkeyServer(product, directory.resolve("server"));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  Jedis openClient() {
+    Jedis client = server.openClient();
+    resources.add(client);
+    return client;
+  }
+
+  ConnectorOptions createUpsertOptions() {
+    return createOptions(server.getUrl()).withOption("mode", "upsert");
+  }
+
+  ConnectorOptions createGroupedOptions(QueryColumn.Aggregate... aggregates) {
+    QueryPlan.Builder plan = QueryPlan.newBuilder().setGrouping(QueryGrouping.getDefaultInstance());
+    plan.addColumnsBuilder().setName("id");
+    for (QueryColumn.Aggregate aggregate : aggregates) {
+      plan.addColumnsBuilder().setAggregate(aggregate);
+    }
+    return createOptions(server.getUrl()).withQuery(plan.build());
+  }
+
+  SinkDriver openDriver(ConnectorOptions options, Schema schema) throws SinkException {
+    return claimVnodes(
+        new SinkDriver(new ValkeySinkFactory().createSink(options, schema), schema, claim));
+  }
+
+  SinkDriver claimVnodes(SinkDriver driver) throws SinkException {
+    resources.add(driver);
+    driver.claimVnodes();
+    return driver;
+  }
+}

@@ -1,0 +1,89 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochlog.client.connector.Sink;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.SinkContract;
+import io.epochlog.testing.ValkeyServer;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.Jedis;
+
+/** Runs the sink contract in mode upsert. */
+class ValkeySinkTest extends SinkContract {
+  @AutoClose private ValkeyServer server;
+
+  String getProduct() {
+    return "valkey";
+  }
+
+  @BeforeEach
+  void startServer(@TempDir Path directory) throws IOException {
+    server = new ValkeyServer(getProduct(), directory);
+  }
+
+  @Override
+  protected Sink createSink(Schema schema) {
+    return new ValkeySinkFactory()
+        .createSink(
+            ValkeyFixture.createOptions(server.getUrl()).withOption("mode", "upsert"), schema);
+  }
+
+  @Override
+  protected List<List<@Nullable Object>> readRows(Schema schema) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    try (Jedis client = server.openClient()) {
+      Set<String> keys = new HashSet<>(client.keys("card:*"));
+      if (!schema.equals(SCHEMA)) {
+        // The sample row with id 1 has only nulls, which read as the fields of an absent hash.
+        keys.add("card:1");
+      }
+      for (String key : keys) {
+        List<@Nullable Object> row = new ArrayList<>();
+        row.add(Long.valueOf(key.substring("card:".length())));
+        for (Column column : schema.columns().subList(1, schema.getColumnCount())) {
+          byte[] value = client.hget(key.getBytes(UTF_8), column.name().getBytes(UTF_8));
+          row.add(value == null ? null : parseValue(column.type(), value));
+        }
+        rows.add(row);
+      }
+    }
+    return rows;
+  }
+
+  @Override
+  protected AutoCloseable createBackup() throws IOException {
+    return server.createRestorePoint();
+  }
+
+  private static Object parseValue(ColumnType type, byte[] value) {
+    String text = new String(value, UTF_8);
+    return switch (type.kind()) {
+      case BOOLEAN -> Boolean.valueOf(text);
+      case INT8, INT16, INT32, INT64 -> Long.valueOf(text);
+      case FLOAT32 -> Float.valueOf(text);
+      case FLOAT64 -> Double.valueOf(text);
+      case DECIMAL -> new BigDecimal(text);
+      case STRING, JSON -> text;
+      case BYTES -> value;
+      case UUID -> UUID.fromString(text);
+      case DATE -> LocalDate.parse(text);
+      case TIMESTAMP -> Instant.parse(text);
+    };
+  }
+}
