@@ -2,6 +2,7 @@ package io.epochlog.client.connector;
 
 import io.epochlog.core.row.RowBatch;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One reader's connection to a sink. Calls may block and never overlap, except {@link #abort}.
@@ -17,6 +18,15 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
    * {@link #writeRows} the connection may also hold two copies of that call's rows.
    */
   default void setMemoryLimit(long limitBytes) {}
+
+  /**
+   * Returns the quota of the connected server. A sink with a quota gets only as many connections as
+   * its load needs and its share allows. Called after the claim, and every few seconds between
+   * transactions.
+   */
+  default Optional<ConnectionQuota> readConnectionQuota() throws SinkException {
+    return Optional.empty();
+  }
 
   /**
    * Opens the connection and stores the claim's generation for each of its vnodes, with a write

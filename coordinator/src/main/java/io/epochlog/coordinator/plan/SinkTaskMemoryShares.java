@@ -31,22 +31,10 @@ public final class SinkTaskMemoryShares {
           .removeIf(demand -> nowNanos - demand.renewedNanos() > DEMAND_EXPIRY_NANOS);
       capacityBytes = totalBytes;
       computedNanos = nowNanos;
-      shareBytes = computeShareBytes();
+      shareBytes =
+          FairShares.computeShare(
+              demandsBySinkId.values().stream().mapToLong(Demand::byteCount), capacityBytes);
     }
     return shareBytes;
-  }
-
-  private long computeShareBytes() {
-    long[] demands =
-        demandsBySinkId.values().stream().mapToLong(Demand::byteCount).sorted().toArray();
-    long remainingBytes = capacityBytes;
-    for (int index = 0; index < demands.length; index++) {
-      long equalBytes = remainingBytes / (demands.length - index);
-      if (demands[index] > equalBytes) {
-        return equalBytes;
-      }
-      remainingBytes -= demands[index];
-    }
-    return capacityBytes;
   }
 }

@@ -113,7 +113,13 @@ public final class ReaderController {
     claims = new ClaimRecorder(term, log, sink, new CommandQueue(term), retention);
     this.readBudget = readBudget;
     scheduler =
-        new SinkTaskScheduler(term, log, sink, workers.getSinkTaskMemoryShares(), readBudget);
+        new SinkTaskScheduler(
+            term,
+            log,
+            sink,
+            workers.getSinkTaskMemoryShares(),
+            workers.getConnectionShares(),
+            readBudget);
     adoptPlan(/* tracksStart= */ false);
   }
 
@@ -370,7 +376,7 @@ public final class ReaderController {
   private CompletableFuture<ReportSinkTaskResponse> recordSinkTaskReport(
       ReportSinkTaskRequest report) {
     SinkTaskSession sinkTask = getSinkTask(report.getSinkTask());
-    scheduler.recordSinkTaskBytes(report.getMinMemoryBytes());
+    scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
     sinkTask.recordReport(report, backgroundCommands);
     retention.recordConfirmation(sinkTask.getRange(), report.getConfirmedTimeMs());
     if (!report.hasClaim() || sinkTask.mayPrecedeTruncation(report)) {
@@ -392,7 +398,11 @@ public final class ReaderController {
   private ReportSinkTaskResponse.Builder createSinkTaskResponse(SinkTaskSession sinkTask) {
     boolean isPaused = sink.isPaused() || isBetweenConfirmations(sinkTask);
     sinkTask.recordDirective(isPaused);
-    return ReportSinkTaskResponse.newBuilder()
+    ReportSinkTaskResponse.Builder response = ReportSinkTaskResponse.newBuilder();
+    if (scheduler.getConnectionShare() < 1) {
+      response.setConnectionShare(scheduler.getConnectionShare());
+    }
+    return response
         .setClaimRecorded(sink.getClaims().isAccepted(sinkTask.getRange()))
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(sinkTask.getRange()))

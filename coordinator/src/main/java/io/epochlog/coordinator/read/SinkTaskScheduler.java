@@ -3,6 +3,8 @@ package io.epochlog.coordinator.read;
 import com.google.common.collect.Lists;
 import io.epochlog.coordinator.plan.AvailableWorker;
 import io.epochlog.coordinator.plan.CatchUpBalancer;
+import io.epochlog.coordinator.plan.ConnectionLimit;
+import io.epochlog.coordinator.plan.ConnectionShares;
 import io.epochlog.coordinator.plan.PlannedSinkTask;
 import io.epochlog.coordinator.plan.SinkTaskLimit;
 import io.epochlog.coordinator.plan.SinkTaskMemoryShares;
@@ -14,6 +16,7 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.WorkerIdentity;
@@ -31,7 +34,7 @@ import java.util.stream.Collectors;
  *
  * <ol>
  *   <li>All sink tasks are planned when there are none, when the parallelism changes, or when they
- *       exceed their memory.
+ *       exceed their memory or differ from their {@link ConnectionLimit}.
  *   <li>A sink task whose worker is gone, or that has failed, moves at once.
  *   <li>During a catch-up, {@link CatchUpBalancer} moves vnodes away from the last sink tasks.
  *   <li>While no sink task would lose much work, all are planned again if that is clearly better:
@@ -94,6 +97,7 @@ final class SinkTaskScheduler {
   private final LogState log;
   private final SinkState sink;
   private final SinkTaskLimit sinkTaskLimit;
+  private final ConnectionLimit connectionLimit;
   private final ReadBudgetScheduler readBudget;
   private final CatchUpBalancer balancer = new CatchUpBalancer();
   private final BacklogLayout layout;
@@ -115,6 +119,7 @@ final class SinkTaskScheduler {
       LogState log,
       SinkState sink,
       SinkTaskMemoryShares memory,
+      ConnectionShares connections,
       ReadBudgetScheduler readBudget) {
     this.term = term;
     this.log = log;
@@ -122,12 +127,18 @@ final class SinkTaskScheduler {
     this.readBudget = readBudget;
     layout = new BacklogLayout(log);
     sinkTaskLimit = new SinkTaskLimit(memory, sink.getId().toString());
+    connectionLimit = new ConnectionLimit(connections, sink.getId().toString());
     moveCounts = new byte[log.getSpec().getVnodeCount()];
   }
 
-  /** See {@link SinkTaskLimit#recordSinkTaskBytes}. */
-  void recordSinkTaskBytes(long minBytes) {
-    sinkTaskLimit.recordSinkTaskBytes(minBytes);
+  void recordReport(int shardIndex, ReportSinkTaskRequest report) {
+    sinkTaskLimit.recordSinkTaskBytes(report.getMinMemoryBytes());
+    connectionLimit.recordQuota(shardIndex, report);
+  }
+
+  /** See {@link ConnectionLimit#getConnectionShare}. */
+  double getConnectionShare() {
+    return connectionLimit.getConnectionShare();
   }
 
   /**
@@ -173,7 +184,18 @@ final class SinkTaskScheduler {
         new SinkTaskPlanner(
             workers, log.getSpec().getVnodeCount(), sink.getId().toString(), parallelism);
     sinkTaskLimit.updateLimit(planner, sink.getSpec(), sessions.size(), term.getActiveNanos());
-    SinkSpec spec = sinkTaskLimit.applyLimit(sink.getSpec());
+    SinkSpec fullSpec = sinkTaskLimit.applyLimit(sink.getSpec());
+    needsPlan |=
+        connectionLimit.updateLimit(
+            Lists.transform(
+                sessions,
+                session ->
+                    new ConnectionLimit.TaskLoad(
+                        session.getSinkTask().shardIndex(), session.getUtilization())),
+            fullSpec.getShardCount(),
+            Math.ceilDiv(planner.countSinkTasks(fullSpec), fullSpec.getShardCount()),
+            term.getActiveNanos());
+    SinkSpec spec = connectionLimit.applyLimit(fullSpec);
     List<PlannedSinkTask> sinkTasks = Lists.transform(sessions, SinkTaskSession::getSinkTask);
     Set<WorkerIdentity> identities =
         workers.stream().map(AvailableWorker::identity).collect(Collectors.toSet());

@@ -60,6 +60,7 @@ final class SinkTaskSession {
 
   private final long startActiveNanos;
   private SinkTaskProgress progress = SinkTaskProgress.getDefaultInstance();
+  private double utilization;
   private SinkTaskState state = SinkTaskState.SINK_TASK_STARTING;
   private @Nullable ClaimReport lastClaim;
   private String error = "";
@@ -205,6 +206,11 @@ final class SinkTaskSession {
     return getState() == SinkTaskState.SINK_TASK_RUNNING && progress.getCaughtUp();
   }
 
+  /** Returns the reported utilization, or 1 if a backlog is growing or being delivered. */
+  double getUtilization() {
+    return hasCaughtUp() || !isOlderThan(Duration.ofSeconds(2)) ? utilization : 1;
+  }
+
   boolean isCatchingUp() {
     return !progress.getCaughtUp() && progress.getRowsPerSecond() > 0;
   }
@@ -274,6 +280,7 @@ final class SinkTaskSession {
       term.getHealth().getConnectors().recordState(use, report.getError());
     }
     progress = report.getProgress();
+    utilization = report.getUtilization();
     lastReportActiveNanos = term.getActiveNanos();
     if (sumReportedEpochs(report) > sink.sumTruncatedEpochs(getRange())) {
       require(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.plan.AvailableWorker;
+import io.epochlog.coordinator.plan.ConnectionShares;
 import io.epochlog.coordinator.plan.SinkTaskMemoryShares;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
@@ -67,6 +68,7 @@ public final class WorkerRegistry {
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final SortedMap<String, Session> sessions = new TreeMap<>();
   private final SinkTaskMemoryShares sinkTaskMemoryShares = new SinkTaskMemoryShares();
+  private final ConnectionShares connectionShares = new ConnectionShares();
   private List<AvailableWorker> availableWorkers = List.of();
   private Map<WorkerIdentity, Double> availableWeights = Map.of();
   private long lastChangeActiveNanos;
@@ -282,6 +284,10 @@ public final class WorkerRegistry {
 
   public SinkTaskMemoryShares getSinkTaskMemoryShares() {
     return sinkTaskMemoryShares;
+  }
+
+  public ConnectionShares getConnectionShares() {
+    return connectionShares;
   }
 
   /** Returns whether the term is old enough for every live worker to have polled. */

@@ -145,6 +145,7 @@ final class SinkCaller {
           SinkConnection current = Objects.requireNonNull(connection);
           Optional<StoreState> state = StoreState.readState(current);
           if (state.isPresent()) {
+            sink.getUsage().setQuota(Objects.requireNonNull(current.readConnectionQuota()));
             return state.get();
           }
           closeOnce();
@@ -393,9 +394,11 @@ final class SinkCaller {
   }
 
   private <T> CompletableFuture<T> runTransactionTask(String name, Callable<T> task) {
+    long startNanos = sinkTask.getLoop().getNanoTime();
     return runTask(name, timeouts.getCallTimeoutNanos(), task)
         .whenComplete(
             (result, failure) -> {
+              sink.getUsage().recordCall(sinkTask.getLoop().getNanoTime() - startNanos);
               slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
               if (failure != null && timeoutFailure != null) {
                 timeouts.recordCallTimeout();

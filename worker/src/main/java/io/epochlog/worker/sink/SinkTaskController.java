@@ -125,6 +125,9 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
    */
   private boolean hasClosingFailed;
 
+  /** Whether the last connection was closed only for the sake of other sinks. */
+  private boolean hasYieldedConnection;
+
   private boolean isPauseRequested;
 
   private long acknowledgedEpochSum;
@@ -192,10 +195,15 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setMinMemoryBytes(sink.getMinLeaseBytes())
             .setCommitsSettled(sink.areCommitsSettled())
             .setProgress(committer.measureProgress());
+    boolean hasCurrentLevel =
+        FeatureLevel.fromNumber(sinkTask.assignment().getFeatureLevel())
+            .isAtLeast(FeatureLevel.V0_4);
+    if (hasCurrentLevel) {
+      sink.getUsage().completeReport(report);
+    }
     if (state instanceof AwaitingVerdict awaiting) {
       report.setClaim(awaiting.claim());
-      if (FeatureLevel.fromNumber(sinkTask.assignment().getFeatureLevel())
-          .isAtLeast(FeatureLevel.V0_4)) {
+      if (hasCurrentLevel) {
         report.setAcknowledgedEpochSum(acknowledgedEpochSum);
       }
     }
@@ -214,7 +222,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
           .setConnectionFailed(shown.source() == Source.CONNECTION);
     } else {
       report.setState(
-          state instanceof Delivering
+          state instanceof Delivering || hasYieldedConnection
               ? SinkTaskState.SINK_TASK_RUNNING
               : SinkTaskState.SINK_TASK_STARTING);
     }
@@ -227,6 +235,8 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     isPauseRequested = response.getPaused() && !response.getIdle();
     retentionTimeMillis = response.getRetentionTimeMs();
     acknowledgedEpochSum = response.getTruncatedEpochSum();
+    sink.getUsage()
+        .setConnectionShare(response.hasConnectionShare() ? response.getConnectionShare() : 1);
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
     sinkTask.log().setMaxHistoricalReadBytes(response.getMaxHistoricalReadBytes());
     if (state instanceof Delivering
@@ -305,6 +315,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
 
   private void advanceState() {
     selectCommitter();
+    yieldConnection();
     boolean isRetryDue = loop.getNanoTime() - retryNanos >= 0;
     boolean shouldRun = directive == Directive.RUN && isRetryDue;
     if ((!shouldRun && !(state instanceof Pausing && directive != Directive.TERMINATE))
@@ -323,6 +334,21 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
       default -> {}
     }
     committer.advanceState();
+  }
+
+  /** Disconnects for a while if the server has fewer connections than sinks. */
+  private void yieldConnection() {
+    long delayNanos = sink.getUsage().computeDisconnectedNanos(loop.getNanoTime());
+    if (delayNanos > 0 && state instanceof Delivering && committer.canYield()) {
+      hasYieldedConnection = true;
+      reconnectAfter(delayNanos);
+    }
+  }
+
+  private void reconnectAfter(long delayNanos) {
+    retryNanos = loop.getNanoTime() + delayNanos;
+    loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
+    disconnectSink();
   }
 
   private void reportStartPhase(Backoff delays) {
@@ -378,6 +404,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     isTargetClosed = false;
     SinkCaller caller = new SinkCaller(sinkTask, sink);
     state = new Claiming(caller);
+    sink.getUsage().recordConnect(loop.getNanoTime());
     checkStartNanos = loop.getNanoTime();
     long startTimeMillis = retentionTimeMillis;
     handleCall(
@@ -421,6 +448,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
       failReview(contradiction);
       return;
     }
+    hasYieldedConnection = false;
     state = new Delivering(accepted.caller(), accepted.store().identity());
     if (!(committer instanceof CoordinatedCommitter)) {
       recordCheck(accepted.store(), accepted.retentionTimeMillis());
@@ -505,9 +533,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
         !retrySoon && failure.getState() == SinkTaskState.SINK_TASK_STOPPED
             ? stoppedBackoff.drawDelay().toNanos()
             : Math.max(0, backoff.drawDelay().toNanos() - claimNanos);
-    retryNanos = loop.getNanoTime() + delayNanos;
-    loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
-    disconnectSink();
+    reconnectAfter(delayNanos);
     advanceState();
   }
 

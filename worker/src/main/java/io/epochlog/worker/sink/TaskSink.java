@@ -52,6 +52,7 @@ final class TaskSink {
   private final NodeRuntime runtime;
   private final ConnectorThreads threads;
   private final SinkTimeouts timeouts;
+  private final ConnectionUsage usage;
   private volatile @Nullable Sink sink;
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean requiresKeyOrder;
@@ -73,11 +74,16 @@ final class TaskSink {
     this.runtime = runtime;
     this.threads = threads;
     timeouts = new SinkTimeouts(sinkTask.getOptions());
+    usage = new ConnectionUsage(sinkTask.getLoop().getNanoTime());
     recordedStore = sinkTask.assignment().getStore();
   }
 
   long getMinSequenceSum() {
     return sinkTask.log().getMinSequenceSum();
+  }
+
+  ConnectionUsage getUsage() {
+    return usage;
   }
 
   SinkTimeouts getTimeouts() {
@@ -235,6 +241,7 @@ final class TaskSink {
     areCommitsSettled =
         !(connection instanceof CoordinatedConnection)
             && progress.stream().noneMatch(VnodeProgress::isMissing);
+    usage.setQuota(Objects.requireNonNull(connection.readConnectionQuota()));
     if (connection.requiresEveryRow()) {
       combiningRule = Optional.empty();
     }

@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.Statements;
@@ -26,7 +27,39 @@ public final class PostgresConnections {
 
   private static final int CHECK_TIMEOUT_SECONDS = 3;
 
+  /** The rest is for other clients that arrive, and for probes and sink tasks that move. */
+  private static final double QUOTA_FRACTION = 0.6;
+
+  /**
+   * Selects the tightest of the server's, the database's and the role's limit, less the sessions of
+   * other clients. Copies of a server share its system id, but not its start time.
+   */
+  private static final String FREE_CONNECTIONS_SQL =
+      """
+      WITH other AS (SELECT datid, usesysid FROM pg_stat_activity
+        WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND application_name !~ '^epochlog[/-]')
+      SELECT extract(epoch FROM pg_postmaster_start_time()) || scope, free_count FROM (
+        SELECT '', current_setting('max_connections')::integer
+          - current_setting('superuser_reserved_connections')::integer
+          - coalesce(current_setting('reserved_connections', true)::integer, 0) - (SELECT count(*) FROM other)
+        UNION ALL SELECT '/database/' || oid, datconnlimit - (SELECT count(*) FROM other WHERE datid = oid)
+          FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
+        UNION ALL SELECT '/role/' || oid, rolconnlimit - (SELECT count(*) FROM other WHERE usesysid = oid)
+          FROM pg_roles WHERE rolname = session_user AND rolconnlimit >= 0
+        ) limits (scope, free_count) ORDER BY free_count LIMIT 1
+      """;
+
   private PostgresConnections() {}
+
+  static ConnectionQuota readQuota(Connection connection) throws SQLException {
+    return Statements.queryRows(
+            connection,
+            FREE_CONNECTIONS_SQL,
+            row ->
+                new ConnectionQuota(
+                    row.getString(1), Math.max(1, (int) (QUOTA_FRACTION * row.getInt(2)))))
+        .getFirst();
+  }
 
   static String buildSynchronousCommitSql(boolean isLocal) {
     return "set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), %b)"

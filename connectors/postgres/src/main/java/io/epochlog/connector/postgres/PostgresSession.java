@@ -3,6 +3,7 @@ package io.epochlog.connector.postgres;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
@@ -305,6 +306,11 @@ final class PostgresSession implements SqlSession {
   public boolean hasOtherPrimary() {
     PrimaryServer connected = server;
     return connected != null && hosts.hasOtherPrimary(connected, credentials);
+  }
+
+  @Override
+  public Optional<ConnectionQuota> readConnectionQuota() throws SQLException {
+    return Optional.of(PostgresConnections.readQuota(requireNonNull(connection)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -141,6 +142,11 @@ public interface SqlSession {
    */
   default boolean mayHaveRows(TableName table) throws SQLException {
     return false;
+  }
+
+  /** Implements {@link SinkConnection#readConnectionQuota}. */
+  default Optional<ConnectionQuota> readConnectionQuota() throws SQLException {
+    return Optional.empty();
   }
 
   /** Creates the store of the claim's progress. */

@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
@@ -173,6 +174,15 @@ public final class SqlSinkConnection implements SinkConnection {
     try {
       return (progress == null || progress.readHistory().isEmpty())
           && session.mayHaveRows(requireNonNull(names).target());
+    } catch (SQLException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
+  public Optional<ConnectionQuota> readConnectionQuota() throws SinkException {
+    try {
+      return session.readConnectionQuota();
     } catch (SQLException e) {
       throw closeAfterError(e);
     }
