@@ -12,11 +12,11 @@ import java.util.List;
 /** Copies rows to the target table, and checks that no trigger has skipped one. */
 final class AppendWriter implements RowWriter {
   private final Connection connection;
-  private final CopyWriter copyWriter;
+  private final RowLoader copyWriter;
   private final TableGuard guard;
   private final String childRowCountSql;
 
-  AppendWriter(Connection connection, TableName table, CopyWriter copyWriter, TableGuard guard) {
+  AppendWriter(Connection connection, TableName table, RowLoader copyWriter, TableGuard guard) {
     this.connection = connection;
     this.copyWriter = copyWriter;
     this.guard = guard;

@@ -15,7 +15,7 @@ import org.postgresql.util.PSQLException;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Appends rows with binary COPY. The server ingests one message while the next is encoded. */
-final class CopyWriter {
+final class CopyWriter implements RowLoader {
   private static final int MESSAGE_BYTES = 64 << 10;
 
   /** Each column writes all over a chunk, so that should stay in the first-level cache. */
@@ -61,8 +61,8 @@ final class CopyWriter {
     }
   }
 
-  /** Returns the number of rows that the server has inserted, which a trigger can reduce. */
-  long copyRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+  @Override
+  public long copyRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     insertedCount = 0;
     try {
       for (int index = 0; index < rowIndexes.length; ) {

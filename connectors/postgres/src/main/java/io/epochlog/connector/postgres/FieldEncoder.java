@@ -54,6 +54,7 @@ final class FieldEncoder {
     TEXT,
     JSONB,
     XML,
+    ARRAY_LITERAL,
     BYTES,
     UUID,
     DATE,
@@ -91,7 +92,7 @@ final class FieldEncoder {
       case INT32, FLOAT32, DATE -> Integer.BYTES;
       case INT64, FLOAT64, TIMESTAMP -> Long.BYTES;
       case UUID -> sourceType.getFixedWidthBytes();
-      case NUMERIC, TEXT, JSONB, XML, BYTES -> 0;
+      case NUMERIC, TEXT, JSONB, XML, ARRAY_LITERAL, BYTES -> 0;
     };
   }
 
@@ -132,7 +133,9 @@ final class FieldEncoder {
 
   /** Returns whether the chunk's fields are the bytes of its values, and then also checks those. */
   boolean canCopyBytes(ColumnVector values, CopyChunk chunk) throws SQLException {
-    if (!sourceType.isVariableWidth() || format == WireFormat.UUID) {
+    if (!sourceType.isVariableWidth()
+        || format == WireFormat.UUID
+        || format == WireFormat.ARRAY_LITERAL) {
       return false;
     }
     for (int index = 0; index < chunk.rowCount; index++) {
@@ -161,6 +164,7 @@ final class FieldEncoder {
       switch (format) {
         case NUMERIC -> encodeNumeric(values, row, output);
         case UUID -> encodeUuid(values, row, output);
+        case ARRAY_LITERAL -> encodeArray(values, row, output);
         default -> encodeText(values, row, output);
       }
     }
@@ -171,7 +175,10 @@ final class FieldEncoder {
     boolean isNumber =
         isInteger || kind == Kind.DECIMAL || kind == Kind.FLOAT32 || kind == Kind.FLOAT64;
     boolean isText = kind == Kind.STRING || kind == Kind.JSON;
-    if (targetType.isText()) {
+    if (targetType.isArray()) {
+      return requireSource(isText, kind == Kind.JSON ? WireFormat.ARRAY_LITERAL : WireFormat.TEXT);
+    }
+    if (targetType.isText() || targetType.needsTextInput(sourceType)) {
       return requireSource(kind != Kind.BYTES, WireFormat.TEXT);
     }
     return switch (targetType.receiveFunction()) {
@@ -310,6 +317,24 @@ final class FieldEncoder {
       throw column.createConversionError("text that is longer than its limit");
     }
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    output.beginField(bytes.length).put(bytes);
+  }
+
+  private void encodeArray(ColumnVector values, int row, CopyBuffer output) throws SQLException {
+    String json = values.getString(row);
+    if (json.strip().equals("null")) {
+      output.putNull();
+      return;
+    }
+    boolean hasJsonbElements = targetType.unmodifiedName().equals("jsonb[]");
+    if (hasJsonbElements) {
+      checkJson(values, row);
+    }
+    byte[] bytes =
+        ArrayLiterals.convertArray(
+                json, hasJsonbElements || targetType.unmodifiedName().equals("json[]"))
+            .orElseThrow(() -> column.createConversionError("JSON that is not an array"))
+            .getBytes(StandardCharsets.UTF_8);
     output.beginField(bytes.length).put(bytes);
   }
 

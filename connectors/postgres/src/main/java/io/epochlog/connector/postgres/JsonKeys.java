@@ -12,7 +12,7 @@ final class JsonKeys {
   /** The server's stack ends at a lower depth. */
   private static final int MAX_NESTING_DEPTH = 50_000;
 
-  private static final JsonFactory FACTORY =
+  static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(JsonFactory.Feature.CHARSET_DETECTION)

@@ -73,10 +73,14 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
       case MAX -> buildExtremum(column, "max", "DESC");
       case LAST -> {
         boolean isMetadata = column.bufferIndex() >= options.schema().getColumnCount();
-        yield buildFirstValue(
-            name,
-            ROW_INDEX + " DESC",
-            hasRetractions && !isMetadata ? " AND NOT " + IS_RETRACTION : "");
+        PostgresType type = target.getType(column);
+        // array_agg would join arrays into one of a further dimension.
+        String value =
+            buildFirstValue(
+                type.isArray() ? name + "::text" : name,
+                ROW_INDEX + " DESC",
+                hasRetractions && !isMetadata ? " AND NOT " + IS_RETRACTION : "");
+        yield type.isArray() ? value + "::" + type.sqlName() : value;
       }
     };
   }

@@ -238,8 +238,9 @@ final class PostgresSession implements SqlSession {
       new TruncatedTableCheck(opened, tables).verifyRows(columns, options.timeout());
       Map<ColumnMapping, PostgresType> types = PostgresType.readTargetTypes(opened, table, columns);
       guard.verifyCopyTarget(columns);
-      CopyWriter copy =
-          new CopyWriter(channel, table, columns, types, /* hasControlColumns= */ false);
+      RowLoader copy =
+          RowLoader.createLoader(
+              opened, channel, table, columns, types, /* hasControlColumns= */ false);
       return sqlOptions.verifiesWrites()
           ? new AppendWriter(opened, table, copy, guard)
           : copy::copyRows;

@@ -93,6 +93,32 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
     };
   }
 
+  /** Returns whether the server must parse the values of {@code source}, which are text. */
+  boolean needsTextInput(ColumnType source) {
+    if (sqlName.equals("text")) {
+      return false;
+    }
+    return source.kind() == Kind.JSON
+        ? isArray()
+        : source.kind() == Kind.STRING
+            && !isText()
+            && !receiveFunction.matches("(enum|jsonb?|xml|uuid)_recv|bytearecv");
+  }
+
+  /** Returns the type of a staged column that holds this type's text form. */
+  PostgresType withTextStorage() {
+    return new PostgresType(isArray() ? receiveFunction : "textrecv", -1, "text", unmodifiedName);
+  }
+
+  /** Returns whether the modifier rounds or truncates a value, where others refuse it. */
+  boolean mayRoundInput() {
+    return modifier >= 0 && unmodifiedName.matches("(numeric|time|interval|character|bpchar).*");
+  }
+
+  boolean isArray() {
+    return receiveFunction.equals("array_recv");
+  }
+
   boolean isText() {
     return TEXT_FUNCTIONS.contains(receiveFunction);
   }
@@ -106,7 +132,7 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
       case "citextrecv", "bpcharrecv", "jsonb_recv", "uuid_recv" -> source.isVariableWidth();
       // It takes a float32's exact value, and also its shortest decimal form.
       case "float4recv" -> source.kind() == Kind.FLOAT64 || source.kind() == Kind.DECIMAL;
-      default -> false;
+      default -> needsTextInput(source);
     };
   }
 

@@ -26,7 +26,7 @@ final class StagingTable {
   private static final int MAX_DEAD_ROW_COUNT = 4096;
 
   private final TableName name;
-  private final CopyWriter writer;
+  private final RowLoader writer;
   private long stagedRowCount;
 
   /** Creates the table. */
@@ -39,7 +39,9 @@ final class StagingTable {
       UniqueKey key)
       throws SQLException, SinkException {
     this.name = new TableName("pg_temp", name);
-    writer = new CopyWriter(channel, this.name, columns, types, /* hasControlColumns= */ true);
+    writer =
+        RowLoader.createLoader(
+            connection, channel, this.name, columns, types, /* hasControlColumns= */ true);
     StringJoiner definitions = new StringJoiner(", ");
     for (ColumnMapping column : columns) {
       definitions.add(

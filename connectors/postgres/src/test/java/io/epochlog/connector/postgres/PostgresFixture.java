@@ -79,6 +79,29 @@ abstract class PostgresFixture {
     return driver;
   }
 
+  /** Each of {@code definitions} is a column's name and type, separated by a space. */
+  static Schema createSchema(List<String> key, String... definitions) {
+    return new Schema(
+        Arrays.stream(definitions)
+            .map(definition -> definition.split(" ", 2))
+            .map(parts -> new Column(parts[0], ColumnType.parse(parts[1])))
+            .toList(),
+        key);
+  }
+
+  SinkDriver openVnodeDriver(ConnectorOptions options, Schema schema, int vnode)
+      throws SinkException {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(vnode, vnode + 1));
+    SinkDriver driver =
+        closeAfterTest(
+            new SinkDriver(
+                new PostgresSinkFactory().createSink(options, schema),
+                new Schema(schema.columns(), List.of()),
+                claim));
+    driver.claimVnodes();
+    return driver;
+  }
+
   SinkDriver openRewoundDriver(ConnectorOptions options) throws SinkException {
     SinkClaim claim =
         new SinkClaim(

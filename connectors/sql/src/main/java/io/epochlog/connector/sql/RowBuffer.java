@@ -141,7 +141,8 @@ public final class RowBuffer {
    */
   RowBuffer copyRows(int[] rowIndexes, IntPredicate omitsValues, BitSet omittedColumns) {
     RowBuffer copy = new RowBuffer(rows.getSchema());
-    RowBatch decoded = new RowBatch(rows.getSchema());
+    // A group column can be null, which a builder refuses in a key.
+    RowBatch decoded = new RowBatch(new Schema(rows.getSchema().columns(), List.of()));
     for (int row : rowIndexes) {
       RowCodec.decodeRow(
           RowCodec.encodeRow(this, row, omitsValues.test(row) ? omittedColumns : new BitSet()),

@@ -1,0 +1,94 @@
+package io.epochlog.coordinator.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.SinkSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ConnectionLimitTest {
+  private static final int FULL_COUNT = 16;
+  private static final SinkSpec SPEC =
+      SinkSpec.newBuilder().setShardCount(1).setMaxConnections(FULL_COUNT).build();
+
+  private final ConnectionShares shares = new ConnectionShares();
+  private final List<PlannedSink> sinks = new ArrayList<>();
+  private long nowNanos;
+
+  @Test
+  void dividesOnlyTheQuotaOfOneServerAmongItsBusySinks() {
+    for (int index = 0; index < 10; index++) {
+      addSink("first", 58, FULL_COUNT);
+    }
+    PlannedSink other = addSink("second", 58, FULL_COUNT);
+    advanceSeconds(5);
+    assertThat(sinks.subList(0, 10)).allMatch(sink -> sink.taskCount == 5);
+    assertThat(other.taskCount).isEqualTo(FULL_COUNT);
+  }
+
+  @Test
+  void followsTheLoadWithoutReplanningWhileItIsSteady() {
+    PlannedSink sink = addSink("first", 58, 0.5);
+    advanceSeconds(300);
+    assertThat(sink.taskCount).isEqualTo(3);
+    assertThat(sink.planCount).isEqualTo(1);
+    sink.load = FULL_COUNT;
+    advanceSeconds(3);
+    assertThat(sink.taskCount).isEqualTo(FULL_COUNT);
+    advanceSeconds(300);
+    assertThat(sink.planCount).isEqualTo(2);
+  }
+
+  @Test
+  void limitsTheConnectedTimeOfMoreSinksThanConnections() {
+    for (int index = 0; index < 20; index++) {
+      addSink("first", 5, 0.01);
+    }
+    advanceSeconds(5);
+    assertThat(sinks)
+        .allMatch(sink -> sink.taskCount == 1 && sink.limit.getConnectionShare() == 0.25);
+  }
+
+  @Test
+  void keepsEverySinkTaskWithoutQuota() {
+    PlannedSink sink = addSink("", 0, 0);
+    advanceSeconds(300);
+    assertThat(sink.planCount).isZero();
+  }
+
+  private PlannedSink addSink(String quotaId, int quota, double load) {
+    PlannedSink sink = new PlannedSink();
+    sink.load = load;
+    sink.limit.recordQuota(
+        0,
+        ReportSinkTaskRequest.newBuilder().setQuotaId(quotaId).setConnectionQuota(quota).build());
+    sinks.add(sink);
+    return sink;
+  }
+
+  private void advanceSeconds(int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      for (PlannedSink sink : sinks) {
+        ConnectionLimit.TaskLoad load =
+            new ConnectionLimit.TaskLoad(0, Math.min(1, sink.load / sink.taskCount));
+        if (sink.limit.updateLimit(
+            Collections.nCopies(sink.taskCount, load), 1, FULL_COUNT, nowNanos)) {
+          sink.taskCount = sink.limit.applyLimit(SPEC).getMaxConnections();
+          sink.planCount++;
+        }
+      }
+    }
+  }
+
+  private final class PlannedSink {
+    final ConnectionLimit limit = new ConnectionLimit(shares, "sink-" + sinks.size());
+    double load;
+    int taskCount = FULL_COUNT;
+    int planCount;
+  }
+}
