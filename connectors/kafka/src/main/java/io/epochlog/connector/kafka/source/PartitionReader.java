@@ -280,9 +280,13 @@ final class PartitionReader {
   /** Records for {@link PartitionIncrease} whether another split may have overtaken a record. */
   private void updateBehind() {
     long highWatermark = queue == null ? -1 : queue.getConfirmedHighWatermark();
+    // A partition that has passed no record cannot have overtaken one.
+    boolean isUnguarded = guard.passesIncreaseWithVersions() && position.offset() > options.state().getStartPosition(partition).offset();
     boolean isBehind =
-        position.offset() < highWatermark && (placement != null || options.topicCount() > 1);
-    if (highWatermark >= 0 && isBehind != history.isBehind()) {
+        isUnguarded
+            || (position.offset() < highWatermark
+                && (placement != null || options.topicCount() > 1));
+    if ((isUnguarded || highWatermark >= 0) && isBehind != history.isBehind()) {
       history.setBehind(isBehind);
       encodedOffset = null;
     }

@@ -56,6 +56,14 @@ public record TopicGuard(
         || (requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY) && options.hasDeletes());
   }
 
+  /**
+   * Returns whether a versioned sink gets the records that follow a partition increase without a
+   * stop. They can overtake a tombstone that a later update turns into a delete.
+   */
+  boolean passesIncreaseWithVersions() {
+    return requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY) && !needsKeyOrder();
+  }
+
   /** Returns whether a sink relies on the source to stop before a key moves. */
   boolean enforcesPlacement() {
     return requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)

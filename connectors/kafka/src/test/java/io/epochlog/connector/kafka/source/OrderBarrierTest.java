@@ -11,7 +11,6 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
@@ -107,10 +106,7 @@ class OrderBarrierTest {
       job.resumeJob().pollRows(1).pollUntilError();
       setup.setOption("tombstones", "delete").setOption("partitions", "3");
 
-      boolean hasBarrier = job.updateJob(setup).orderBarrier();
-
-      ExpectedFailure.assertFailsWith(
-          "barrier", () -> assertThat(hasBarrier).as("barrier").isFalse());
+      assertThat(job.updateJob(setup).orderBarrier()).isFalse();
     }
   }
 
