@@ -5,6 +5,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
+import io.epochlog.connector.kafka.source.keyorder.SharedKeys;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.List;
@@ -35,6 +36,30 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
       }
     }
     omitRetiredTopics().checkMetadata();
+    for (KafkaOptions topic : topics) {
+      if (!previous.containsKey(topic.topic())) {
+        checkAddedTopic(topic);
+      }
+    }
+  }
+
+  /** Refuses records that the sinks cannot compare with rows from before their check. */
+  private void checkAddedTopic(KafkaOptions added) throws IOException {
+    KafkaOptions first = topics.getFirst();
+    if (!requirements.contains(InputRequirement.KEY_ORDER)
+        || first.state().sourceCheckEndOffsets().isEmpty()
+        || added.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SINK
+        || added.format().hasKeyColumnFrom(schema, "$topic")) {
+      return;
+    }
+
+    Optional<String> conflict = SharedKeys.findConflict(first, added, schema);
+    if (conflict.isPresent()) {
+      throw new InvalidOptionException(
+          "topic",
+          "topic %1$s may have older records of keys that the job has saved from topic %2$s: %3$s; set start_offsets for %1$s to its end, or set key_order_check: {%1$s: sink} in the source, and reload any keys that are in both topics once the job has caught up"
+              .formatted(added.topic(), first.topic(), conflict.orElseThrow()));
+    }
   }
 
   /**

@@ -159,7 +159,8 @@ public final class TopicScan {
         .toList();
   }
 
-  private static long countOffsets(List<PartitionPosition> starts, List<Long> ends) {
+  /** Returns the number of offsets in the ranges. */
+  public static long countOffsets(List<PartitionPosition> starts, List<Long> ends) {
     return IntStream.range(0, ends.size())
         .mapToLong(partition -> Math.max(0, ends.get(partition) - starts.get(partition).offset()))
         .sum();

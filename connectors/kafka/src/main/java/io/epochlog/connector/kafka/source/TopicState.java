@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  *     earlier has not finished; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
+ * @param sourceCheckEndOffsets where the sinks took over the source's check of key order, or empty
  * @param placementGeneration rises to discard the placement claims in the offsets
  */
 public record TopicState(
@@ -39,6 +40,7 @@ public record TopicState(
     List<Long> barrierOffsets,
     List<Long> stageEndOffsets,
     List<Long> largeColumns,
+    List<Long> sourceCheckEndOffsets,
     int placementGeneration,
     TopicBaseline baseline,
     SkippedRecords skippedRecords) {
@@ -49,6 +51,7 @@ public record TopicState(
   static final String HISTORY_END_OFFSETS = "history_end_offsets";
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
   static final String LARGE_COLUMNS = "stage.large_columns";
+  static final String SOURCE_CHECK_END_OFFSETS = "source_check_end_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
 
   /** The keys that {@code job update} carries over from the stored options. */
@@ -61,6 +64,7 @@ public record TopicState(
                   START_EPOCHS,
                   HISTORY_END_OFFSETS,
                   LARGE_COLUMNS,
+                  SOURCE_CHECK_END_OFFSETS,
                   PLACEMENT_GENERATION,
                   KafkaOptions.KEY_ORDER_CHECK,
                   SkippedRecords.KEY,
@@ -78,6 +82,7 @@ public record TopicState(
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
+        parseResolvedNumbers(options, SOURCE_CHECK_END_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
         SkippedRecords.parse(options));

@@ -36,6 +36,27 @@ final class UpdateResolver {
   }
 
   SourceUpdate resolveUpdate() throws IOException {
+    SourceUpdate update = resolveChanges();
+    if (stored.keyOrderCheck() != KafkaOptions.KeyOrderCheck.SOURCE
+        || KafkaOptions.parse(update.options()).keyOrderCheck()
+            == KafkaOptions.KeyOrderCheck.SOURCE) {
+      return update;
+    }
+
+    List<Long> offsets =
+        stored.state().getPositions(current.splits(), stored.getPartitionCount()).stream()
+            .map(PartitionPosition::offset)
+            .toList();
+    return new SourceUpdate(
+        update
+            .options()
+            .withOption(TopicState.SOURCE_CHECK_END_OFFSETS, TopicState.formatNumbers(offsets)),
+        update.addedSplitIds(),
+        update.orderBarrier(),
+        /* dependsOnOffsets= */ true);
+  }
+
+  private SourceUpdate resolveChanges() throws IOException {
     parsed.client().rejectEmbeddedSecrets();
     checkFixedOptions();
     if (!stored.state().stageEndOffsets().isEmpty()) {

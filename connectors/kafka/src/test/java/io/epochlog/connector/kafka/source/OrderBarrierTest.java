@@ -5,12 +5,14 @@ import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where a submission or an update puts an order barrier, and where it must not. */
 @Tag("server")
@@ -136,6 +140,61 @@ class OrderBarrierTest {
 
         assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), getSplits(job)))
             .containsExactly(KEY_ORDER);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, false, false, both topics have the key",
+    "1, true, false, both topics have the key",
+    "1, false, true, Kafka may have removed",
+    "2, false, false, ''"
+  })
+  void addsATopicOnlyIfItHasNoKeyFromTheSourceCheck(
+      long addedId, boolean endsCheckEarlier, boolean deletesRecords, String expectedError)
+      throws Exception {
+    setup.setOption("key_order_check", "source");
+    sendRow(1, 1, 2);
+    try (KafkaTopic added = new KafkaTopic(cluster, 1);
+        SourceJob job = submitJob(KEY_ORDER)) {
+      added.sendValues(0, List.of(formatRow(addedId, 1)));
+      job.resumeJob().pollRows(1);
+      if (endsCheckEarlier) {
+        job.updateJob(setup.setOption("key_order_check", "sink"));
+      }
+      if (deletesRecords) {
+        topic.deleteRecords(1, 1);
+      }
+      ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
+
+      job.updateJob(
+          setup.setOption("key_order_check").setOption("topic", topic.getName(), added.getName()));
+
+      if (!expectedError.isEmpty()) {
+        assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
+            .hasMessageContaining(expectedError);
+        job.updateJob(setup.setOption("key_order_check." + added.getName(), "sink"));
+      }
+      job.createSource().checkUpdatedInput(previous);
+      assertThat(job.resumeJob().pollRows(1).getLongs(0)).containsExactly(addedId);
+    }
+  }
+
+  @Test
+  void addsNoBarrierIfAnotherTopicHasOvertakenARecord() throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
+      setup.setOption("topic", topic.getName(), other.getName());
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        other.sendValues(0, List.of(formatRow(1, 1)));
+        sendRow(1, 1, 2);
+        job.resumeSplit(1).pollRows(1);
+        topic.addPartitions(3);
+
+        boolean hasBarrier = job.updateJob(setup.setOption("partitions", "3")).orderBarrier();
+
+        ExpectedFailure.assertFailsWith(
+            "barrier", () -> assertThat(hasBarrier).as("barrier").isFalse());
       }
     }
   }

@@ -62,7 +62,7 @@ public final class MisplacedKeys {
             });
   }
 
-  private static String formatKey(RowBatch rows, int row) {
+  static String formatKey(RowBatch rows, int row) {
     ObjectNode key = JsonMapper.shared().createObjectNode();
     for (int index : rows.getSchema().getKeyIndexes()) {
       key.putPOJO(rows.getSchema().getColumn(index).name(), rows.getColumn(index).getObject(row));
