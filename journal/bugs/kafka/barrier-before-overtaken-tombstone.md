@@ -7,7 +7,8 @@ A job whose only keyed sink has a `version_column`, and which deletes nothing, d
 | Refuse an update that sets both keys | Two updates in a row give the same barrier |
 | Record that the partition is behind its confirmed high watermark, as guarded jobs do | The test still failed: only a guarded job confirms watermarks |
 | Such a job always records in its offsets that a record may have been overtaken | The update added no barrier, but `TopicChangesTest.idleUpsertJobSavesThatItHasCaughtUp` then stopped falsely at compacted records, in both of two runs. Reverted. |
+| The same, but only in a partition that has passed a record | Chosen. Both tests pass. |
 
-My first guess was that this test only waited for the wrong part of the offset. Changing its wait did not help. An untested lead: `TopicState` treats an empty offset specially, and the flag makes an offset without a position non-empty.
+The idle test waits for the first non-empty offset, which it expects to have the tombstone horizon. The flag made the reader encode its start position before any fetch, so the test closed the job without a horizon. Waiting for the position part did not help, because that part was encoded too. The lead that `TopicState` mishandles such an offset was wrong.
 
-The bug is open. `OrderBarrierTest.addsNoBarrierBeforeAnOvertakenTombstone` is its expected failure.
+**Test.** `OrderBarrierTest.addsNoBarrierBeforeAnOvertakenTombstone`.
