@@ -40,8 +40,7 @@ final class FetchedRecords implements AutoCloseable {
   }
 
   /** Tells the readers that the records up to each high watermark precede a partition increase. */
-  void confirmHighWatermarks(long endOffsetSum) {
-    partitions.keySet().forEach(cursor -> cursor.getQueue().setEndOffsetSum(endOffsetSum));
+  void confirmHighWatermarks() {
     partitions.forEach(
         (cursor, fetched) -> cursor.getQueue().setConfirmedHighWatermark(fetched.highWatermark()));
   }
