@@ -20,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.UUID;
 
 /**
  * Stores the sum and the progress of each vnode in one properties file. Replacing that file under a
@@ -32,6 +33,12 @@ final class SumConnection implements SinkConnection {
 
   private final Path file;
   private final SinkClaim claim;
+
+  /**
+   * A later claim replaces it in the file, which fences this connection even within a generation.
+   */
+  private final String ownerId = UUID.randomUUID().toString();
+
   private long uncommittedSum;
 
   SumConnection(Path file, SinkClaim claim) {
@@ -43,6 +50,7 @@ final class SumConnection implements SinkConnection {
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
     List<VnodeProgress> current = new ArrayList<>();
     runTransaction(
+        file,
         stored -> {
           for (VnodeProgress start : initial) {
             int vnode = start.vnode();
@@ -72,10 +80,11 @@ final class SumConnection implements SinkConnection {
   @Override
   public void commitRows(List<ProgressUpdate> updates) throws SinkException {
     runTransaction(
+        file,
         stored -> {
           for (ProgressUpdate update : updates) {
             int vnode = update.progress().vnode();
-            if (getValue(stored, vnode, "generation", -1) != claim.generation().value()
+            if (!ownerId.equals(stored.getProperty(formatKey(vnode, "owner")))
                 || getValue(stored, vnode, "sequence", -1) != update.expectedSequence()) {
               throw new SinkException(
                   SinkException.Kind.FENCED, "another reader has moved vnode " + vnode, null);
@@ -96,7 +105,9 @@ final class SumConnection implements SinkConnection {
   @Override
   public void close() {}
 
-  private void runTransaction(Transaction transaction) throws SinkException {
+  /** The file lock excludes only other processes. */
+  private static synchronized void runTransaction(Path file, Transaction transaction)
+      throws SinkException {
     try (FileChannel lockFile =
             FileChannel.open(
                 Path.of(file + ".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -123,6 +134,7 @@ final class SumConnection implements SinkConnection {
   }
 
   private void setProgress(Properties stored, VnodeProgress progress) {
+    stored.setProperty(formatKey(progress.vnode(), "owner"), ownerId);
     stored.setProperty(
         formatKey(progress.vnode(), "generation"), Long.toString(claim.generation().value()));
     stored.setProperty(

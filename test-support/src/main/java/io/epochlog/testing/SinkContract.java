@@ -127,6 +127,14 @@ public abstract class SinkContract {
         .toList();
   }
 
+  /**
+   * Asserts that exactly the rows of these ascending ids are committed. A sink that stores no rows
+   * overrides it.
+   */
+  protected void assertIds(List<Long> ids) throws Exception {
+    assertThat(readIds()).isEqualTo(ids);
+  }
+
   /** Returns {@code driver}, which is closed after the test at the latest. */
   SinkDriver closeAfterTest(SinkDriver driver) {
     drivers.add(driver);
@@ -165,10 +173,10 @@ public abstract class SinkContract {
   @Test
   void keepsNothingAfterCrashBeforeCommit() throws Exception {
     SinkDriver crashed = openDriver(1).addRow(0, 1, "a").writeRows();
-    assertThat(readIds()).isEmpty();
+    assertIds(List.of());
     crashed.close();
     assertThat(openDriver(1).getCommittedRowCount()).isZero();
-    assertThat(readIds()).isEmpty();
+    assertIds(List.of());
   }
 
   @Test
@@ -177,7 +185,7 @@ public abstract class SinkContract {
     crashed.addRow(0, 1, "a").addRow(0, 2, "b").addRow(3, 3, "c").commitRows();
     crashed.getConnection().abort();
     assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(3);
-    assertThat(readIds()).containsExactly(1L, 2L, 3L);
+    assertIds(List.of(1L, 2L, 3L));
   }
 
   @Test
@@ -186,7 +194,7 @@ public abstract class SinkContract {
     openDriver(1).addRow(0, 1, "a").addRow(0, 2, "b").addRow(3, 3, "c").commitRows();
     assertThat(createDriver(createSink(SCHEMA), SCHEMA, 2, ALL_VNODES).claimVnodes())
         .contains(new VnodeProgress(0, new Epoch(1), 2), new VnodeProgress(3, new Epoch(1), 1));
-    assertThat(readIds()).containsExactly(1L, 2L, 3L);
+    assertIds(List.of(1L, 2L, 3L));
   }
 
   /** The claim races with the commit, whose caller may have crashed or merely timed out. */
@@ -208,8 +216,7 @@ public abstract class SinkContract {
         }
         driver = openDriver(round / 2 + 1);
         commit.get();
-        assertThat(readIds())
-            .isEqualTo(LongStream.range(0, driver.getCommittedRowCount()).boxed().toList());
+        assertIds(LongStream.range(0, driver.getCommittedRowCount()).boxed().toList());
       }
     }
   }
@@ -234,9 +241,9 @@ public abstract class SinkContract {
       }
     }
 
-    assertThat(readIds())
-        .isNotEmpty()
-        .isEqualTo(LongStream.range(0, openDriver(21).getCommittedRowCount()).boxed().toList());
+    long rowCount = openDriver(21).getCommittedRowCount();
+    assertThat(rowCount).isPositive();
+    assertIds(LongStream.range(0, rowCount).boxed().toList());
   }
 
   @Test
@@ -247,7 +254,7 @@ public abstract class SinkContract {
     assertThatThrownBy(() -> stale.addRow(0, 1, "stale").commitRows())
         .isInstanceOf(SinkException.class);
     current.addRow(0, 2, "current").commitRows();
-    assertThat(readIds()).containsExactly(2L);
+    assertIds(List.of(2L));
   }
 
   @Test
@@ -257,7 +264,7 @@ public abstract class SinkContract {
     owner.claimVnodes();
     assertFailure(Kind.FENCED, () -> openDriver(4));
     owner.addRow(2, 1, "a").commitRows();
-    assertThat(readIds()).containsExactly(1L);
+    assertIds(List.of(1L));
   }
 
   @Test
@@ -268,7 +275,7 @@ public abstract class SinkContract {
     driver.addRow(0, 2, "b").writeRows();
     ProgressUpdate replay = new ProgressUpdate(0, new VnodeProgress(0, new Epoch(2), 1));
     assertFailure(Kind.FENCED, () -> driver.getConnection().commitRows(List.of(replay)));
-    assertThat(readIds()).containsExactly(1L);
+    assertIds(List.of(1L));
   }
 
   @Test
@@ -283,7 +290,20 @@ public abstract class SinkContract {
     assertThat(createDriver(createSink(SCHEMA), SCHEMA, 3, ALL_VNODES).claimVnodes())
         .extracting(VnodeProgress::nextSequence)
         .containsExactly(2L, 0L, 0L, 3L);
-    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L, 5L);
+    assertIds(List.of(1L, 2L, 3L, 4L, 5L));
+  }
+
+  @Test
+  void commitsTheProgressOfRowsThatAQueryHasFiltered() throws Exception {
+    assumeVnodeClaims();
+    openDriver(1)
+        .getConnection()
+        .commitRows(List.of(new ProgressUpdate(0, new VnodeProgress(0, new Epoch(1), 5))));
+
+    SinkDriver driver = openDriver(2);
+    assertThat(driver.getCommittedRowCount()).isEqualTo(5);
+    driver.addRow(0, 1, "a").commitRows();
+    assertIds(List.of(1L));
   }
 
   @Test
@@ -305,7 +325,7 @@ public abstract class SinkContract {
     }
     openDriver(nextGeneration).addRow(0, 2, "current").commitRows();
     assertThatThrownBy(frozen::commitRows).isInstanceOf(SinkException.class);
-    assertThat(readIds()).containsExactly(2L);
+    assertIds(List.of(2L));
   }
 
   @Test
@@ -317,7 +337,7 @@ public abstract class SinkContract {
     closeDrivers();
     backup.close();
     assertThat(openDriver(1).getCommittedRowCount()).isEqualTo(1);
-    assertThat(readIds()).containsExactly(1L);
+    assertIds(List.of(1L));
   }
 
   @Test
@@ -327,7 +347,7 @@ public abstract class SinkContract {
     SinkDriver recreated = openDriver(1);
     assertThat(recreated.getCommittedRowCount()).isZero();
     recreated.addRow(0, 2, "b").commitRows();
-    assertThat(readIds()).containsExactly(1L, 2L);
+    assertIds(List.of(1L, 2L));
   }
 
   @Test
