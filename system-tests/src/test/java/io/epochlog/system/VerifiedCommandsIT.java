@@ -10,7 +10,9 @@ class VerifiedCommandsIT {
     TestCluster.CommandResult demo = TestCluster.runStandaloneCommand("demo");
 
     assertThat(demo.exitCode()).as("%s", demo).isZero();
-    assertThat(demo.output()).containsIgnoringCase("exactly once");
+    assertThat(demo.output())
+        .containsIgnoringCase("exactly once")
+        .contains("payment_count", "the feature table equals");
   }
 
   @Test

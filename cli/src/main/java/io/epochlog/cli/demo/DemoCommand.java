@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -77,10 +78,17 @@ public final class DemoCommand extends BaseCommand implements Callable<Integer> 
       if (!result.isCorrect()) {
         throw new CommandException("the table is wrong: " + String.join("; ", result.problems()));
       }
+      DemoFeatures features = new DemoFeatures(database);
+      features.verifyTable(TABLE);
+      printLine(
+          "\nA second sink kept the table %s from the same log:\n%s\n"
+              .formatted(DemoFeatures.TABLE, DemoFeatures.QUERY));
+      printLine(features.readBusiestCards().formatRows("  "));
       printText(latencies.formatRows(""));
       printLine(
           "Verified: all %s rows arrived exactly once, unaltered and in per-vnode order."
               .formatted(Formats.formatCount(result.rowCount())));
+      printLine("Verified: the feature table equals SQLite's own result of its query.");
       temporary.markSucceeded();
       return ExitCode.OK;
     }
@@ -192,8 +200,10 @@ public final class DemoCommand extends BaseCommand implements Callable<Integer> 
             "duration",
             INPUT_SECONDS + "s");
     Map<String, Object> sink =
-        ImmutableMap.of(
-            "name", "warehouse", "type", "sqlite", "url", database.urls(), "table", TABLE);
+        ImmutableMap.of("name", "events", "type", "sqlite", "url", database.urls(), "table", TABLE);
+    Map<String, Object> featureSink = new LinkedHashMap<>(sink);
+    featureSink.putAll(
+        Map.of("name", "features", "table", DemoFeatures.TABLE, "query", DemoFeatures.QUERY));
     return GeneratorJob.create(
         directory.resolve("job.yaml"),
         ImmutableMap.<String, Object>builder()
@@ -202,7 +212,7 @@ public final class DemoCommand extends BaseCommand implements Callable<Integer> 
             .put("vnodes", 256)
             .put("backlog_cap", "1GiB")
             .put("source", source)
-            .put("sinks", List.of(sink))
+            .put("sinks", List.of(sink, featureSink))
             .buildOrThrow());
   }
 
