@@ -133,7 +133,8 @@ final class CommitScript {
 
   /** A null becomes false, because a Lua array cannot hold nil. */
   private static void packValue(ByteArrayDataOutput output, @Nullable Object value) {
-    switch (value == null ? Boolean.FALSE : value) {
+    switch (value) {
+      case null -> output.writeByte(FALSE_TAG);
       case byte[] bytes -> {
         if (bytes.length <= MAX_SHORT_STRING_BYTES) {
           output.writeByte(SHORT_STRING_TAG | bytes.length);
