@@ -2,6 +2,7 @@ package io.epochlog.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochlog.cli.admin.ConsumeCommand;
 import io.epochlog.cli.admin.JobCommand;
 import io.epochlog.cli.admin.LogCommand;
 import io.epochlog.cli.admin.NodeCommand;
@@ -60,6 +61,7 @@ public final class Main implements IVersionProvider {
           SinkCommand.class,
           NodeCommand.class,
           LogCommand.class,
+          ConsumeCommand.class,
           StatusCommand.class,
           DashboardCommand.class,
           ServerCommand.Coordinator.class,

@@ -55,6 +55,7 @@ final class TakeoverGate {
     if (open
         || !(request.hasPollLog()
             || request.hasReportSinkTasks()
+            || request.hasReportReader()
             || request.hasAcquireReadBudget())) {
       return Optional.empty();
     }

@@ -65,6 +65,19 @@ class ExamplesIT {
   }
 
   @Test
+  void consumerJobCountsEachRowOnce() throws Exception {
+    submitJob("totals.yaml");
+    Path stateFile = directory.resolve("totals");
+    Path configFile = cluster.getClientConfigFile().resolveSibling("consumer.yaml");
+    for (int run = 0; run < 2; run++) {
+      ConsumerJob.main(new String[] {configFile.toString(), stateFile.toString()});
+
+      assertThat(Files.readAllLines(stateFile)).startsWith("100000");
+    }
+    runLauncher("job", "wait", "totals", "--timeout", "1m");
+  }
+
+  @Test
   void embeddedJobResumesAfterKills() throws Exception {
     long limit = 300_000;
     submitJob("embedded.yaml");

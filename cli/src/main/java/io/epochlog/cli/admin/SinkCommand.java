@@ -4,6 +4,7 @@ import com.google.common.base.Strings;
 import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.Limits;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.consumer.LogReader;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -15,6 +16,7 @@ import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,6 +48,20 @@ public final class SinkCommand extends AdminCommand {
       @Parameters(paramLabel = "JOB") String jobName,
       @Parameters(paramLabel = "SINK") String sinkName) {
     updateSink(createUpdate(jobName, sinkName).setPaused(false), "Resumed sink " + sinkName + ".");
+  }
+
+  @Command(name = "commit", description = "Commit the rows that 'consume --no-commit' has printed.")
+  void commitRows(
+      @Parameters(paramLabel = "JOB") String jobName,
+      @Parameters(paramLabel = "SINK") String sinkName,
+      @Parameters(paramLabel = "TOKEN") String token)
+      throws InterruptedException {
+    try (LogReader reader =
+        LogReader.open(createReaderConfig(jobName, sinkName).withPositions(List.of(token)))) {
+      reader.commitBarrier(reader.getStart());
+      printLine(
+          "Committed epoch %d for sink %s.".formatted(reader.getStart().getEpoch(), sinkName));
+    }
   }
 
   @Command(name = "set", description = "Change the rate limit of a sink.")

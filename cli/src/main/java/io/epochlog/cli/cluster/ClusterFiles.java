@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * cluster-id
  * client.yaml, writer.yaml     for administrators, and for outside engines
  * inspector.yaml               for reading saved rows
+ * consumer.yaml                for the readers of consumers
  * credentials/                 their certificates and keys
  * authority/                   the key that signs certificates; no node needs it
  * nodes/NODE_ID/node.yaml      with that node's certificate and key beside it
@@ -116,6 +117,7 @@ record ClusterFiles(Path directory) {
     return ImmutableMap.of(
         Role.WRITER, directory.resolve("writer.yaml"),
         Role.INSPECTOR, directory.resolve(ClientCommand.INSPECTOR_FILE_NAME),
+        Role.CONSUMER, directory.resolve(ClientCommand.CONSUMER_FILE_NAME),
         Role.ADMINISTRATOR, getClientConfigFile());
   }
 
@@ -202,6 +204,10 @@ record ClusterFiles(Path directory) {
       Path file, Role role, ClusterConfig cluster, @Nullable CredentialIssuer issuer)
       throws IOException {
     ClusterConfig stored = Files.exists(file) ? ClusterConfig.readFile(file) : null;
+    if (stored == null && role == Role.CONSUMER && issuer != null && !issuer.hasAuthority()) {
+      // The directory of an earlier release lacks this role, and may keep its authority elsewhere.
+      return;
+    }
     TlsFiles credentials = stored == null ? null : stored.tls();
     if (issuer != null) {
       credentials =

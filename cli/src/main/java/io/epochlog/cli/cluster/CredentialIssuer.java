@@ -44,6 +44,16 @@ final class CredentialIssuer {
     return authority.issueCredentials(outputDirectory, name, role);
   }
 
+  /** Returns whether certificates can be issued. */
+  boolean hasAuthority() {
+    try {
+      openAuthority("a client");
+      return true;
+    } catch (CommandException _) {
+      return false;
+    }
+  }
+
   private CertificateAuthority openAuthority(String name) {
     try {
       CertificateAuthority opened = CertificateAuthority.open(authorityDirectory, clusterId);

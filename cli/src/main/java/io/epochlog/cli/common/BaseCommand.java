@@ -32,6 +32,11 @@ public abstract class BaseCommand {
     output.flush();
   }
 
+  /** Returns whether a write to standard output has failed. */
+  protected final boolean hasOutputFailed() {
+    return spec.commandLine().getOut().checkError();
+  }
+
   /** Prints a line that is not part of the result to standard error. */
   protected final void printNotice(String line) {
     spec.commandLine().getErr().println(line);

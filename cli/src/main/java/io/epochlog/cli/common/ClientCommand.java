@@ -1,6 +1,7 @@
 package io.epochlog.cli.common;
 
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.rpc.config.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,9 @@ public abstract class ClientCommand extends BaseCommand {
   /** The file beside {@code client.yaml} whose credentials can read rows. */
   public static final String INSPECTOR_FILE_NAME = "inspector.yaml";
 
+  /** The file beside {@code client.yaml} whose credentials can read and commit for a consumer. */
+  public static final String CONSUMER_FILE_NAME = "consumer.yaml";
+
   /** Creates a client whose calls each last at most {@code timeout}. */
   protected final AdminClient createAdminClient(Duration timeout) {
     ClientWarmUp.joinThreads();
@@ -25,12 +29,23 @@ public abstract class ClientCommand extends BaseCommand {
    * that exists.
    */
   protected final AdminClient createInspectorClient() {
-    Path inspectorFile = getConfigFile().resolveSibling(INSPECTOR_FILE_NAME);
+    return AdminClient.create(readSiblingConfig(INSPECTOR_FILE_NAME));
+  }
+
+  /**
+   * Like {@link #createInspectorClient}, for a consumer's only reader and {@code consumer.yaml}.
+   */
+  protected final ReaderConfig createReaderConfig(String jobName, String sinkName) {
+    ClientWarmUp.joinThreads();
+    return ReaderConfig.create(readSiblingConfig(CONSUMER_FILE_NAME), jobName, sinkName)
+        .withTimeout(AdminClient.DEFAULT_TIMEOUT);
+  }
+
+  private ClusterConfig readSiblingConfig(String fileName) {
+    Path file = getConfigFile().resolveSibling(fileName);
     ClusterConfig selected = ClusterConfig.readFile(getConfigFile());
-    ClusterConfig inspector =
-        Files.exists(inspectorFile) ? ClusterConfig.readFile(inspectorFile) : selected;
-    return AdminClient.create(
-        inspector.clusterId().equals(selected.clusterId()) ? inspector : selected);
+    ClusterConfig sibling = Files.exists(file) ? ClusterConfig.readFile(file) : selected;
+    return sibling.clusterId().equals(selected.clusterId()) ? sibling : selected;
   }
 
   /** Returns whether {@code --config} or {@code EPOCHLOG_CONFIG} is set. */

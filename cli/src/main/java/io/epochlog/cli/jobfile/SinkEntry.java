@@ -7,6 +7,7 @@ import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.consumer.ConsumerSinkFactory;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobSpec;
@@ -54,6 +55,13 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
           "the sink has %s shards, but the job has only %s vnodes"
               .formatted(sink.getShardCount(), job.getVnodeCount()));
     }
+    boolean isConsumer = options.getType().equalsIgnoreCase(ConsumerSinkFactory.TYPE);
+    for (String key : List.of("commit_interval", "rows_per_second")) {
+      if (isConsumer && entry.findField(key).isPresent()) {
+        throw entry.createFieldError(
+            key, "a consumer's application decides when it reads and commits; remove this key");
+      }
+    }
     Duration commitInterval =
         entry
             .findField("commit_interval")
@@ -66,6 +74,7 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
             .setShardCount(sink.getShardCount())
             .setMaxConnections(sink.getMaxConnections())
             .setCoordinated(sink instanceof CoordinatedSink)
+            .setConsumer(isConsumer)
             .setCommitIntervalMs(commitInterval.toMillis())
             .setRowsPerSecond(section.parseRowRate())
             .addAllInputRequirements(

@@ -137,7 +137,7 @@ final class JobStatusReporter {
             .setSinkId(sink.getId().toString())
             .setGeneration(sink.getReaders().getGeneration().value())
             .setParallelism(
-                plan.getGroupsCount() == 0 || log.isDelivered(sink)
+                plan.getGroupsCount() == 0 || log.isDelivered(sink) || sink.getSpec().getConsumer()
                     ? sink.getParallelism()
                     : plan.getParallelism())
             .setTruncatedEpoch(truncatedEpoch.value())

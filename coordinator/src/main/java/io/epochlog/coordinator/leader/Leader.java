@@ -141,6 +141,8 @@ public final class Leader {
               .thenApply(response::setAcquireReadBudget);
       case REPORT_SINK_TASKS ->
           reportSinkTasks(request.getReportSinkTasks()).thenApply(response::setReportSinkTasks);
+      case DESCRIBE_CONSUMER, OPEN_READER, REPORT_READER ->
+          new ConsumerRequests(term, this::getReaders).handleRequest(request);
       case POLL_COMMIT_TASK ->
           getReaders(request.getPollCommitTask().getSinkTask())
               .pollCommitTask(request.getPollCommitTask())
@@ -157,6 +159,13 @@ public final class Leader {
           DRAIN_NODE,
           REMOVE_NODE ->
           handleCommand(request);
+      default -> handleQuery(request);
+    };
+  }
+
+  private CompletableFuture<Response.Builder> handleQuery(Request request) {
+    Response.Builder response = Response.newBuilder();
+    return switch (request.getBodyCase()) {
       case PROBE_LEADER -> term.readLinearizably(Leader::createEmptyResponse);
       case GET_STATUS ->
           waitForFirstHeartbeats()
@@ -180,6 +189,7 @@ public final class Leader {
   }
 
   private CompletableFuture<Response.Builder> handleCommand(Request request) {
+    new ConsumerRequests(term, this::getReaders).checkCommand(request);
     new QueryCheck(term.getState()).checkRequest(request);
     if (request.getSubmitJob().getJob().hasEncryption()
         || request.getChangeJob().getSubmitJob().getJob().hasEncryption()

@@ -37,6 +37,8 @@ import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportReaderRequest;
+import io.epochlog.rpc.proto.ReportReaderResponse;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.ReportSinkTasksRequest;
@@ -81,6 +83,7 @@ public final class ReaderController {
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
   private final ReadBudgetScheduler readBudget;
+  private final ConsumerController consumer;
   private NavigableMap<Integer, SinkTaskSession> sinkTasksByFirstVnode = new TreeMap<>();
   private List<SinkTaskSession> sinkTasks = List.of();
   private ListMultimap<WorkerIdentity, SinkTaskSession> sinkTasksByWorker =
@@ -120,12 +123,17 @@ public final class ReaderController {
             workers.getSinkTaskMemoryShares(),
             workers.getConnectionShares(),
             readBudget);
+    consumer = new ConsumerController(term, log, sink, backgroundCommands, readBudget);
     adoptPlan(/* tracksStart= */ false);
   }
 
   /** Starts a generation if sink tasks have to change. Called on each tick. */
   public void advanceState() {
     advanceCommits();
+    if (sink.getSpec().getConsumer()) {
+      // The replicated truncation points are the progress, so there is no store to confirm it.
+      retention.recordConfirmation(log.getAllVnodes(), sink.getRetention().getTimeMillis());
+    }
     retention.advanceState();
     if (!delivered && log.isDelivered(sink)) {
       term.recordEvent(describeSink() + " has committed all rows");
@@ -138,6 +146,7 @@ public final class ReaderController {
     }
     List<AvailableWorker> available = workers.getAvailableWorkers(sink.getId().toString());
     if (needsReaders
+        && !sink.getSpec().getConsumer()
         && !commandInFlight
         && !available.isEmpty()
         && !workers.isWaitingForWorkers(sink.getReaders().getPlan())) {
@@ -237,6 +246,22 @@ public final class ReaderController {
                     .build());
   }
 
+  /** Refuses a sink that is no consumer. */
+  public ConsumerController getConsumer() {
+    require(
+        sink.getSpec().getConsumer(),
+        ErrorCode.FAILED_PRECONDITION,
+        "%s has the type %s; expected the type consumer",
+        describeSink(),
+        sink.getSpec().getConnector().getType());
+    return consumer;
+  }
+
+  /** Answers the report of a consumer's reader. */
+  public CompletableFuture<ReportReaderResponse> reportReader(ReportReaderRequest report) {
+    return getConsumer().recordReport(report, getSinkTaskRange(report.getSinkTask()));
+  }
+
   /** Returns the vnodes of a running sink task, and refuses any other caller. */
   public VnodeRange getSinkTaskRange(SinkTaskId sinkTask) {
     return getSinkTask(sinkTask).getRange();
@@ -308,7 +333,12 @@ public final class ReaderController {
   /** Adds the state of the sink tasks to {@code status}. */
   public void describeSinkTasks(SinkStatus.Builder status) {
     followGeneration();
-    if (log.needsReaders(sink)) {
+    if (sink.getSpec().getConsumer()) {
+      status
+          .setState(sink.isPaused() ? "paused" : "running")
+          .setSinkTaskCount(consumer.countLiveReaders())
+          .setCommitsSettled(sink.isPaused());
+    } else if (log.needsReaders(sink)) {
       describeRunningSinkTasks(status);
     }
     if (log.isDelivered(sink)) {

@@ -16,7 +16,9 @@ public enum Role {
   /** Manages jobs and nodes. */
   ADMINISTRATOR,
   /** Reads saved rows and the status, and changes nothing. */
-  INSPECTOR;
+  INSPECTOR,
+  /** An application that reads and commits the rows of consumers. */
+  CONSUMER;
 
   /** Returns the name in certificates and messages, such as {@code worker}. */
   public String getName() {
@@ -31,7 +33,10 @@ public enum Role {
       case PROBE_BLOB_NODE, REPORT_BLOB_NODES -> this == WORKER || this == WRITER;
       case APPEND_BLOB, WARM_UP, POLL_WRITER, ALLOCATE_BLOBS, REPORT_PHASE, ADD_SPLITS ->
           this == WORKER || this == WRITER;
-      case READ_BLOB, VERIFY_BLOB -> this == WORKER || this == BLOB || this == INSPECTOR;
+      case READ_BLOB, VERIFY_BLOB ->
+          this == WORKER || this == BLOB || this == INSPECTOR || this == CONSUMER;
+      case POLL_LOG, ACQUIRE_READ_BUDGET -> this == WORKER || this == CONSUMER;
+      case DESCRIBE_CONSUMER, OPEN_READER, REPORT_READER -> this == CONSUMER;
       case LOCATE_ROWS, CHECK_REPLICA -> this == ADMINISTRATOR || this == INSPECTOR;
       case GET_BLOB_COUNTERS -> this == COORDINATOR || this == ADMINISTRATOR;
       case DESCRIBE_LOG,
@@ -44,13 +49,7 @@ public enum Role {
           this == WRITER;
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
-      case POLL_ASSIGNMENTS,
-          REPORT_SPLITS,
-          PING_LEADER,
-          POLL_LOG,
-          ACQUIRE_READ_BUDGET,
-          REPORT_SINK_TASKS,
-          POLL_COMMIT_TASK ->
+      case POLL_ASSIGNMENTS, REPORT_SPLITS, PING_LEADER, REPORT_SINK_TASKS, POLL_COMMIT_TASK ->
           this == WORKER;
       case SUBMIT_JOB, UPDATE_JOB, UPDATE_SINK, ADD_SINK, REWIND_SINK, REMOVE_SINK, DROP_JOB ->
           this == ADMINISTRATOR;

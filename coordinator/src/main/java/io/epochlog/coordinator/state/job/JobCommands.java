@@ -268,7 +268,7 @@ public final class JobCommands {
       checkReplacement(sink.getSpec(), update.getSpec());
       if (!update.getSpec().getConnector().equals(sink.getSpec().getConnector())) {
         state.getCatalog().recordFormerTarget(state.getJob(update.getJobName()), sink);
-        if (hasIdentity) {
+        if (hasIdentity && !sink.getSpec().getConsumer()) {
           sink.getClaims().requireNewClaims();
         }
       }

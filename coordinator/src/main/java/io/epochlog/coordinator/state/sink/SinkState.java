@@ -168,10 +168,13 @@ public final class SinkState {
     restartReaders();
   }
 
-  /** Makes every sink task claim its vnodes again before it reads a later epoch. */
+  /**
+   * Makes every sink task claim its vnodes again before it reads a later epoch. A consumer has no
+   * claims.
+   */
   @StateMachineOnly
   public void restartReaders() {
-    if (readers.getPlan().getGroupsCount() > 0) {
+    if (readers.getPlan().getGroupsCount() > 0 && !spec.getConsumer()) {
       readers.endGeneration();
     }
   }

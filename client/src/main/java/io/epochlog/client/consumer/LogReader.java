@@ -1,0 +1,298 @@
+package io.epochlog.client.consumer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.base.Stopwatch;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.query.QueryEvaluator;
+import io.epochlog.client.query.SinkQuery;
+import io.epochlog.client.stream.DecodeStep;
+import io.epochlog.client.stream.ReaderContext;
+import io.epochlog.client.stream.ReaderOptions;
+import io.epochlog.client.stream.SegmentSchedule;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.BlockingCalls;
+import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.Endpoint;
+import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.netty.NettyRuntime;
+import io.epochlog.rpc.proto.DescribeConsumerRequest;
+import io.epochlog.rpc.proto.DescribeConsumerResponse;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.OpenReaderRequest;
+import io.epochlog.rpc.proto.OpenReaderResponse;
+import io.epochlog.rpc.proto.ReportReaderRequest;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the saved rows of a consumer in log order, and commits them. Opening a reader supersedes
+ * every reader that has one of its vnodes. {@link #commitBarrier} is thread-safe, and the other
+ * methods are for one thread at a time.
+ *
+ * <p>A failed call throws {@link RpcException}. Its code is {@code FENCED} if the reader was
+ * superseded, or if the consumer or the schema has changed.
+ */
+public final class LogReader implements AutoCloseable {
+  /** Receives rows and barriers on the thread that calls {@link #pollRows}. */
+  public interface Handler {
+    /** Takes rows of one epoch, in order within each vnode. The batch is reused after the call. */
+    void handleRows(RowBatch rows);
+
+    /** Follows the last row of an epoch. Several epochs without rows may share one barrier. */
+    void handleBarrier(Barrier barrier);
+  }
+
+  /** The result of a visit to the loop. At most one field is set. */
+  private record Work(@Nullable Barrier barrier, @Nullable DecodeStep step) {}
+
+  private final NodeRuntime runtime;
+  private final ReaderConfig config;
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final VnodeRange vnodes;
+  private final SinkTaskId id;
+  private final OpenReaderResponse opened;
+  private final Schema schema;
+  private final QueryEvaluator evaluator;
+  private final ReaderSession session;
+  private final Semaphore changes = new Semaphore(0);
+  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+  private final Barrier start;
+  private boolean closed;
+
+  private LogReader(NodeRuntime runtime, ReaderConfig config) throws InterruptedException {
+    this.runtime = runtime;
+    this.config = config;
+    Endpoint endpoint = runtime.createEndpoint("epochlog-reader-" + config.readerIndex());
+    loop = endpoint.getLoop();
+    coordinator = new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom());
+    DescribeConsumerRequest.Builder names =
+        DescribeConsumerRequest.newBuilder()
+            .setJobName(config.jobName())
+            .setSinkName(config.consumerName());
+    DescribeConsumerResponse consumer =
+        sendRequest(Request.newBuilder().setDescribeConsumer(names)).getDescribeConsumer();
+    checkArgument(
+        config.readerCount() <= consumer.getVnodeCount(),
+        "readerCount is %s, but the job has only %s vnodes",
+        config.readerCount(),
+        consumer.getVnodeCount());
+    vnodes =
+        new VnodeRange(0, consumer.getVnodeCount())
+            .getPart(config.readerIndex(), config.readerCount());
+    long[] startEpochs = Positions.parseEpochs(config.positions(), consumer.getSinkId(), vnodes);
+    OpenReaderRequest.Builder request =
+        OpenReaderRequest.newBuilder()
+            .setLogId(consumer.getLogId())
+            .setSinkId(consumer.getSinkId())
+            .setKnownGeneration(consumer.getGeneration())
+            .setVnodes(VnodeRanges.toMessage(vnodes))
+            .setReader(
+                WorkerIdentity.newBuilder()
+                    .setNodeId("external")
+                    .setIncarnation(runtime.createRandom().nextLong()));
+    opened = sendRequest(Request.newBuilder().setOpenReader(request)).getOpenReader();
+    id =
+        SinkTaskId.newBuilder()
+            .setLogId(consumer.getLogId())
+            .setSinkId(consumer.getSinkId())
+            .setGeneration(opened.getGeneration())
+            .setFirstVnode(vnodes.start())
+            .setWorker(request.getReader())
+            .build();
+    SinkQuery query =
+        new SinkQuery(Schemas.fromMessage(opened.getJob().getSchema()), opened.getConnector());
+    schema = query.getOutputSchema();
+    evaluator = query.createEvaluator();
+    ReaderContext context =
+        ReaderContext.create(
+            runtime,
+            endpoint,
+            new GuardedLoop(loop, this::recordFailure),
+            coordinator,
+            ReaderOptions.DEFAULT,
+            new SegmentSchedule(),
+            /* sharedFrameBytes= */ 0);
+    session =
+        new ReaderSession(
+            context, id, opened, query.getInputColumns(), startEpochs, changes::release);
+    Barrier found = callOnLoop(session::findStart).orElse(null);
+    for (; found == null; found = callOnLoop(session::findStart).orElse(null)) {
+      changes.acquire();
+    }
+    start = found;
+  }
+
+  /**
+   * Opens a reader.
+   *
+   * @throws IllegalArgumentException if a position is invalid, or precedes the consumer's last
+   *     commit
+   */
+  public static LogReader open(ReaderConfig config) throws InterruptedException {
+    NodeRuntime runtime = new NettyRuntime(config.cluster());
+    try {
+      return new LogReader(runtime, config);
+    } catch (RuntimeException | InterruptedException e) {
+      runtime.close();
+      throw e;
+    }
+  }
+
+  /** Returns the columns of the rows: those of the consumer's query, or else of the log. */
+  public Schema getSchema() {
+    return schema;
+  }
+
+  public VnodeRange getVnodes() {
+    return vnodes;
+  }
+
+  /** Returns the barrier that precedes this reader's first row. */
+  public Barrier getStart() {
+    return start;
+  }
+
+  /** Returns the job's last checkpoint when this reader was opened. */
+  public long getHeadEpoch() {
+    return opened.getHeadEpoch();
+  }
+
+  /**
+   * Like {@link #getHeadEpoch}, but returns an earlier epoch if keys change their vnodes after it.
+   * Later rows are delivered only once all readers have committed that epoch.
+   */
+  public long getLastReadableEpoch() {
+    return opened.getLastReadableEpoch();
+  }
+
+  /** Returns whether the job's input has ended, and its last barrier has been delivered. */
+  public boolean hasEnded() {
+    return callOnLoop(session::hasEnded).orElseThrow();
+  }
+
+  /**
+   * Passes the next rows to {@code handler}, followed by at most one barrier. It waits through
+   * outages of the cluster. After an exception of the handler, only a new reader can continue.
+   *
+   * @return false if the log has not advanced within {@code timeout}
+   */
+  public boolean pollRows(Duration timeout, Handler handler) throws InterruptedException {
+    Stopwatch waiting = Stopwatch.createStarted();
+    do {
+      changes.drainPermits();
+      Work work = callOnLoop(this::takeWork).orElseThrow();
+      DecodeStep step = work.step();
+      Barrier barrier = step == null ? work.barrier() : runStep(step, handler);
+      if (barrier != null) {
+        handler.handleBarrier(barrier);
+      }
+      if (barrier != null || step != null) {
+        return true;
+      }
+    } while (waiting.elapsed().compareTo(timeout) < 0
+        && changes.tryAcquire(
+            TimeUnit.NANOSECONDS.convert(timeout.minus(waiting.elapsed())), TimeUnit.NANOSECONDS));
+    return false;
+  }
+
+  /**
+   * Records durably that the application no longer needs this reader's rows before {@code barrier}.
+   * An earlier barrier than the last committed one has no effect.
+   */
+  public void commitBarrier(Barrier barrier) {
+    checkArgument(barrier.sinkId.equals(id.getSinkId()), "the barrier belongs to another consumer");
+    sendRequest(
+        Request.newBuilder()
+            .setReportReader(
+                ReportReaderRequest.newBuilder().setSinkTask(id).setCommit(barrier.points)));
+  }
+
+  /** Ends the reader without a commit. */
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      CompletableFuture.runAsync(session::close, loop).join();
+      runtime.close();
+    }
+  }
+
+  private Work takeWork() {
+    Barrier barrier = session.skipEmptyEpochs();
+    return new Work(barrier, barrier == null ? session.takeStep() : null);
+  }
+
+  private @Nullable Barrier runStep(DecodeStep step, Handler handler) {
+    QueryEvaluator.OutputConsumer output =
+        (rows, fromRow, toRow) -> {
+          if (!rows.isEmpty()) {
+            handler.handleRows(rows);
+          }
+        };
+    try {
+      step.decodeRows(rows -> evaluator.evaluateRows(rows, output));
+    } catch (SinkException e) {
+      recordFailure(e);
+      throw new RpcException(ErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      recordFailure(e);
+      throw e;
+    }
+    return callOnLoop(() -> session.finishStep(step)).orElse(null);
+  }
+
+  private void recordFailure(Throwable cause) {
+    failure.compareAndSet(null, cause);
+    changes.release();
+  }
+
+  private <T> Optional<T> callOnLoop(Supplier<@Nullable T> call) {
+    checkState(!closed, "the reader is closed");
+    if (failure.get() != null) {
+      throw new IllegalStateException("the reader has failed; open a new one", failure.get());
+    }
+    try {
+      return CompletableFuture.supplyAsync(() -> Optional.ofNullable(call.get()), loop).join();
+    } catch (CompletionException e) {
+      throw explainFailure(RpcException.convertFailure(e));
+    }
+  }
+
+  private Response sendRequest(Request.Builder request) {
+    try {
+      return BlockingCalls.callCoordinator(loop, coordinator, request.build(), config.timeout());
+    } catch (RpcException e) {
+      throw explainFailure(e);
+    }
+  }
+
+  private RpcException explainFailure(RpcException cause) {
+    return cause.getCode() != ErrorCode.FENCED
+        ? cause
+        : new RpcException(
+            ErrorCode.FENCED,
+            "this reader of consumer %s has ended, because a later reader has its vnodes, or the consumer or its job's schema has changed"
+                .formatted(config.consumerName()));
+  }
+}

@@ -1,0 +1,221 @@
+package io.epochlog.client.consumer;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.epochlog.client.stream.DecodeStep;
+import io.epochlog.client.stream.EpochStream;
+import io.epochlog.client.stream.ReaderContext;
+import io.epochlog.client.stream.SinkTaskClient;
+import io.epochlog.client.stream.SinkTaskFailure;
+import io.epochlog.client.stream.StepLimits;
+import io.epochlog.client.stream.StreamRange;
+import io.epochlog.core.schema.ColumnSelection;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.OpenReaderResponse;
+import io.epochlog.rpc.proto.ReportReaderRequest;
+import io.epochlog.rpc.proto.ReportReaderResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskState;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An opened reader's stream and its reports to the coordinator. If the reader starts after the
+ * committed points, it first finds their sequences from the indexes. Confined to the reader loop.
+ */
+final class ReaderSession {
+  private final ReaderContext context;
+  private final SinkTaskId id;
+  private final SinkTaskClient log;
+  private final ColumnSelection columns;
+  private final long[] startEpochs;
+  private final Runnable onChange;
+
+  /** The start epochs that {@link #start} has not been advanced to. */
+  private final NavigableSet<Long> pendingEpochs = new TreeSet<>();
+
+  private TruncationPoints start;
+  private @Nullable EpochStream stream;
+  private ReportReaderResponse directives;
+  private @Nullable RpcException refusal;
+  private long barrierEpoch;
+
+  /**
+   * Creates a session. It reads the key file of an encrypted log, so it is not called on the loop.
+   *
+   * @param startEpochs for each vnode, the last epoch to skip, or -1 for the committed one
+   */
+  ReaderSession(
+      ReaderContext context,
+      SinkTaskId id,
+      OpenReaderResponse opened,
+      ColumnSelection columns,
+      long[] startEpochs,
+      Runnable onChange) {
+    this.context = context;
+    this.id = id;
+    this.columns = columns;
+    this.startEpochs = startEpochs;
+    this.onChange = onChange;
+    start = opened.getCommitted();
+    directives = opened.getDirectives();
+    log = new SinkTaskClient(context, id, new SinkTaskClient.SharedPolls(), opened.getJob());
+    log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());
+    log.loadKey();
+    for (int index = 0; index < startEpochs.length; index++) {
+      long epoch = startEpochs[index];
+      checkArgument(
+          epoch < 0 || (epoch >= start.getEpochs(index) && epoch <= opened.getHeadEpoch()),
+          "the position of vnode %s is epoch %s, but the consumer has committed epoch %s and the log ends at epoch %s; pass the newest positions that the application has stored",
+          start.getVnodes().getStart() + index,
+          epoch,
+          start.getEpochs(index),
+          opened.getHeadEpoch());
+      if (epoch > start.getEpochs(index)) {
+        pendingEpochs.add(epoch);
+      }
+    }
+  }
+
+  /** Returns the position of the first row, or null while it is being located. */
+  @Nullable Barrier findStart() {
+    checkRefusal();
+    if (stream == null) {
+      context.memory().addSinkTask(id.getSinkId());
+      sendHeartbeat();
+      openNextStream();
+    }
+    while (!pendingEpochs.isEmpty()) {
+      EpochStream skipped = requireNonNull(stream);
+      do {
+        skipped.fetchAhead();
+      } while (skipped.skipEmptyEpochs());
+      checkStream(skipped);
+      if (!skipped.isComplete()) {
+        return null;
+      }
+      advanceStart(skipped.getPosition(), requireNonNull(pendingEpochs.pollFirst()));
+      skipped.stopReading();
+      openNextStream();
+    }
+    return createBarrier(start);
+  }
+
+  /** Returns a barrier if epochs without rows have passed. No step may be running. */
+  @Nullable Barrier skipEmptyEpochs() {
+    checkRefusal();
+    EpochStream rows = requireNonNull(stream);
+    return !directives.getPaused() && rows.skipEmptyEpochs()
+        ? createBarrier(rows.getPosition())
+        : null;
+  }
+
+  /** Returns blocks of one epoch, if any can be decoded now. */
+  @Nullable DecodeStep takeStep() {
+    EpochStream rows = requireNonNull(stream);
+    if (directives.getPaused()) {
+      return null;
+    }
+    long rowCount = rows.isAtBoundary() ? rows.getNextRowCount() : 0;
+    DecodeStep step = rows.takeStep(new StepLimits(rowCount, true, Long.MAX_VALUE));
+    if (step == null) {
+      checkStream(rows);
+    }
+    return step;
+  }
+
+  /** Advances past {@code step}, and returns a barrier if that has ended its epoch. */
+  @Nullable Barrier finishStep(DecodeStep step) {
+    EpochStream rows = requireNonNull(stream);
+    rows.finishStep(step);
+    rows.fetchAhead();
+    return rows.isAtBoundary() ? createBarrier(rows.getPosition()) : null;
+  }
+
+  boolean hasEnded() {
+    return directives.hasFinalEpoch() && barrierEpoch >= directives.getFinalEpoch();
+  }
+
+  /** Frees the stream's memory. No step may be running. */
+  void close() {
+    if (stream != null) {
+      stream.stopReading();
+      stream.releaseMemory(Runnable::run);
+    }
+  }
+
+  private Barrier createBarrier(TruncationPoints points) {
+    Barrier barrier = new Barrier(id.getSinkId(), points);
+    barrierEpoch = barrier.getEpoch();
+    return barrier;
+  }
+
+  private void openNextStream() {
+    StreamRange range =
+        pendingEpochs.isEmpty()
+            ? StreamRange.startAt(start, Long.MAX_VALUE)
+            : StreamRange.startAt(start, pendingEpochs.first()).withoutRows();
+    stream = new EpochStream(log, columns, range, onChange);
+  }
+
+  private void advanceStart(TruncationPoints reached, long epoch) {
+    TruncationPoints.Builder points = start.toBuilder();
+    for (int index = 0; index < startEpochs.length; index++) {
+      if (startEpochs[index] >= epoch) {
+        points
+            .setEpochs(index, reached.getEpochs(index))
+            .setNextSequences(index, reached.getNextSequences(index))
+            .setStoredBytes(index, reached.getStoredBytes(index));
+      }
+    }
+    start = points.build();
+  }
+
+  private void sendHeartbeat() {
+    context
+        .loop()
+        .handleOutcome(
+            context.sendRequest(
+                Request.newBuilder()
+                    .setReportReader(ReportReaderRequest.newBuilder().setSinkTask(id))),
+            response -> {
+              directives = response.getReportReader();
+              log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());
+              scheduleHeartbeat();
+            },
+            failure -> {
+              RpcException cause = RpcException.convertFailure(failure);
+              refusal = cause.getCode() == ErrorCode.TIMEOUT ? null : cause;
+              scheduleHeartbeat();
+            });
+  }
+
+  private void scheduleHeartbeat() {
+    if (refusal == null) {
+      context.loop().schedule(context.options().reportInterval(), this::sendHeartbeat);
+    }
+    onChange.run();
+  }
+
+  private void checkRefusal() {
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /** Failures that end without an operator are retried. */
+  private static void checkStream(EpochStream checked) {
+    for (SinkTaskFailure failure :
+        Arrays.asList(checked.getScanFailure(), checked.getReadFailure())) {
+      if (failure != null && failure.getState() == SinkTaskState.SINK_TASK_STOPPED) {
+        throw new RpcException(ErrorCode.DATA_CORRUPT, String.valueOf(failure.getMessage()));
+      }
+    }
+  }
+}
