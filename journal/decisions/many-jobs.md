@@ -25,6 +25,6 @@ RESULTS
 
 **The tail was not the mean.** After step 3 nearly every slow checkpoint lay in a young collection, which took 200 ms every 5 s, or in a snapshot, every 15 s. A lower priority removed the first kind. Snapshots remain, at up to 200 ms: every member serializes the jobs on its loop at the same entry.
 
-**Cost.** From 62 jobs on, the median checkpoint takes 18 ms in place of 5. A writer whose rate rises more than fourfold within a second can wait for the end of one poll, if its share is small. Below 62 jobs, barriers and entries are unchanged.
+**Cost.** From 62 jobs on, the median checkpoint takes 18 ms in place of 5. A job whose rate rises more than fourfold within a second can wait for the end of one poll, if its share is small. Below 62 jobs, barriers and entries are unchanged.
 
 **Not built.** A queue of deadlines, so that a tick skips steady jobs entirely. Many conditions compare a time on each tick, and a missed wake-up would stall a job; the rotating check cannot miss one. One poll for all of a worker's writers would remove a quarter of the requests, but changes the protocol. Outside engines' writers still poll every 150 ms.

@@ -10,7 +10,7 @@
 
 **Second fix.** Resent appends that took three quarters of the reserve had the same effect. The minimum limits may now always use half of the free space.
 
-**Third fix, of the cause.** Resent appends could still take all free space. The leader's sweep now tells a node to truncate a replica to the committed length of its closed blob. That length is final, so a deposed leader's order is right too, and no token is needed. Like a deletion, it stops while metadata may be lost. A verification that the truncation overtakes must not report its short read as damage. `DeletionsLeaveThreeReplicas` checks each truncation in the simulator, and catches the planted fault `truncate-open-blob`. A copy in place would also have freed the bytes, but needs free space for the whole blob, which a full disk lacks.
+**Third fix, of the cause.** Resent appends could still take all free space. The leader's sweep now tells a node to truncate a replica to the committed length of its closed blob. That length is final, so a deposed leader's order is right too, and no token is needed. Like a deletion, it stops while metadata may be lost. I first guarded a verification that the truncation overtakes. Its test passed without the guard, because a short read falls back to single frames, so the guard is gone. `DeletionsLeaveThreeReplicas` checks each truncation in the simulator, and catches the planted fault `truncate-open-blob`. A copy in place would also have freed the bytes, but needs free space for the whole blob, which a full disk lacks.
 
 **Cost.** In that state, a quarter of the reserve remains for further excess, not half.
 

@@ -110,15 +110,13 @@ final class Verifier {
     }
   }
 
-  /**
-   * One pass over the bytes that a replica had when the pass started, unless they are truncated.
-   */
+  /** One pass over the bytes that a replica had when the pass started. */
   private final class Verification {
     private final LocalReplica replica;
     private final boolean rateLimited;
     private final FrameSource source;
     private final Runnable completionListener;
-    private long length;
+    private final long length;
     private long validLength;
     private BiConsumer<Long, ByteBuf> chunkListener = (_, _) -> {};
 
@@ -137,8 +135,6 @@ final class Verifier {
     }
 
     private void verifyChunk() {
-      length = Math.min(length, replica.getLength());
-      validLength = Math.min(validLength, length);
       if (validLength == length || !isCurrent()) {
         finishVerification("");
         return;
@@ -153,7 +149,7 @@ final class Verifier {
                   frames.release();
                   validLength += byteCount;
                   scheduleChunk(byteCount);
-                } else if (FrameSource.isDamage(failure) && length <= replica.getLength()) {
+                } else if (FrameSource.isDamage(failure)) {
                   finishVerification(RpcException.convertFailure(failure).getError().getMessage());
                 } else {
                   context.loop().schedule(options.heartbeatInterval(), this::verifyChunk);

@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManyJobsTest {
   private static final long DEFAULT_LIMIT_BYTES = 528L << 20;
@@ -111,10 +113,11 @@ class ManyJobsTest {
     assertThat(poll).isCompletedWithValueMatching(reply -> reply.getCreditLimitBytes() > 1 << 20);
   }
 
-  @Test
-  void alignsTheBarriersOfManyJobsAndKeepsTheirInterval() {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 19})
+  void alignsTheBarriersOfManyJobsAndKeepsTheirInterval(int offsetMillis) {
     startBatchedJobs();
-    coordinator.runFor(Duration.ofMillis(7));
+    coordinator.runFor(Duration.ofMillis(offsetMillis));
     coordinator.call(
         Request.newBuilder()
             .setUpdateJob(
