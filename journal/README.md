@@ -9,9 +9,11 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Blob disk path](decisions/blob-disk-path.md)
 - [Block encoding](decisions/block-encoding.md)
 - [Protecting checkpoints during a catch-up](decisions/catch-up-protection.md)
+- [Readers fetch only the sections with their columns](decisions/column-sections.md)
 - [Combining by key](decisions/combining.md)
 - [Start-up time of client commands](decisions/command-start-up.md)
 - [Connector isolation](decisions/connector-isolation.md)
+- [A consumer's readers are groups of the sink's plan](decisions/consumers.md)
 - [Coordinated commit](decisions/coordinated-commit.md)
 - [Consensus under the coordinator](decisions/coordinator-consensus.md)
 - [Coordinator protocol and metadata](decisions/coordinator-protocol.md)
@@ -21,12 +23,14 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Degraded coordinators](decisions/degraded-coordinators.md)
 - [Disk budget](decisions/disk-budget.md)
 - [A dry run prepares the sink's tables and rolls back](decisions/dry-run-of-sinks.md)
+- [Blocks are encrypted by section, with keys derived from a random salt](decisions/encryption-at-rest.md)
 - [External checkpoints and the Flink sink](decisions/external-checkpoints.md)
 - [Fault testing on real processes](decisions/fault-testing.md)
 - [A replicated feature level replaces the stop for each upgrade](decisions/feature-level.md)
 - [File source](decisions/file-source.md)
 - [Finding and fetching a reader's blocks](decisions/finding-blocks.md)
 - [Changelogs and unsafe jobs in the Flink sink](decisions/flink-changelogs.md)
+- [Merging partial aggregates in SQL sinks](decisions/grouped-queries-in-sql-sinks.md)
 - [Iceberg on S3](decisions/iceberg-on-s3.md)
 - [Many active Iceberg partitions](decisions/iceberg-partition-spill.md)
 - [Finding an Iceberg sink's progress after other clients change the table](decisions/iceberg-table-history.md)
@@ -45,6 +49,8 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A late writer: roll back all, or hand over its splits](decisions/late-writer.md)
 - [Assumptions about libraries, and unsafe defaults](decisions/library-assumptions.md)
 - [Finding and stopping the nodes of a local cluster](decisions/local-cluster.md)
+- [Fewer blobs, and not smaller records, hold a 13-hour outage](decisions/long-outage-metadata.md)
+- [500 jobs on a coordinator with one core](decisions/many-jobs.md)
 - [Memory budget of a worker](decisions/memory-budget.md)
 - [Missing sink progress](decisions/missing-sink-progress.md)
 - [Names and packages](decisions/names-and-packages.md)
@@ -54,11 +60,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
+- [Repair is limited by bytes, not by the number of blobs](decisions/repair-by-bytes.md)
 - [A restore checks whether a prepared successor was stored](decisions/restore-of-a-predecessor.md)
 - [Retention and rewind](decisions/retention-and-rewind.md)
 - [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
 - [Simulator](decisions/simulator.md)
+- [A sink's query](decisions/sink-queries.md)
 - [A slow replica](decisions/slow-replica.md)
 - [Contention and timeouts in PostgreSQL](decisions/sql-contention.md)
 - [Key order in the SQL sinks](decisions/sql-key-order.md)
@@ -97,6 +105,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The Kafka driver starved its own producers](measurements/kafka-driver-starvation.md)
 - [The CPU cost of fetching from Kafka](measurements/kafka-fetch-cost.md)
 - [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
+- [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
 
 ## bugs/administration
@@ -210,6 +219,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A refused Flink job commits its savepoint first](bugs/flink/refused-job-commits-savepoint.md)
 - [A second application discards a stored checkpoint](bugs/flink/second-job-discards-checkpoint.md)
 - [The keys of a sole embedded writer are not checked](bugs/flink/sole-writer-keys-unchecked.md)
+- [An upsert sink that is added within an update deletes the key](bugs/flink/upsert-sink-added-within-update.md)
 - [Writers miss an added upsert sink](bugs/flink/writers-miss-added-sink.md)
 
 ## bugs/formats
@@ -267,7 +277,9 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 ## bugs/kafka
 
 - [`accept_loss` moved a pending order barrier](bugs/kafka/accept-loss-moves-barrier.md)
+- [An added topic had older records of saved keys](bugs/kafka/added-topic-with-older-records.md)
 - [An order barrier before an overtaken tombstone](bugs/kafka/barrier-before-overtaken-tombstone.md)
+- [An order barrier hid a move behind an unfetched record](bugs/kafka/barrier-hides-unfetched-record.md)
 - [Dead letters stalled after a broker's crash, and under a quota](bugs/kafka/dead-letters-stall.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
 - [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
@@ -319,6 +331,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Historical reads had no rate limit by default](bugs/log/no-default-read-limit.md)
 - [Rows with many null strings exhausted the heap](bugs/log/null-strings-exhaust-heap.md)
 - [A lane that started paused could wait for ever](bugs/log/paused-lane-waits-on-negative-clock.md)
+- [Sink tasks fetched the same frames, and each paid for them](bugs/log/shared-frames.md)
 - [A simulated slow write outlasted the faults](bugs/log/simulated-write-outlasts-faults.md)
 - [Five failing seeds were errors of the checkers](bugs/log/simulator-checker-errors.md)
 - [A leader's slow clock exempted the backlog from the read limit](bugs/log/slow-clock-bypasses-read-limit.md)
@@ -389,6 +402,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Second jobs passed the layout check and stored keys in two shards](bugs/sql/second-job-shard-layout.md)
 - [The runbook's copy of the key table failed at a second change of shards](bugs/sql/second-reshard-key-table.md)
 - [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
+- [Ten sinks take all connections of a server](bugs/sql/sinks-exhaust-server-connections.md)
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
 - [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)
 - [SQLite took an equal float version for an older one](bugs/sql/sqlite-float-versions.md)
@@ -406,3 +420,4 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [An upsert checked constraints against a row that it never stored](bugs/sql/upsert-checks-proposed-row.md)
 - [A violation across keys made a dead letter of a valid row](bugs/sql/violation-across-keys.md)
 - [A worker's time zone changed what triggers and defaults computed](bugs/sql/worker-time-zone.md)
+- [Four ways to miss a writer of a table](bugs/sql/writers-without-a-visible-record.md)

@@ -21,7 +21,7 @@ Each row is one run, and differences of 0.05 cores are noise. Gains of single ch
 - Ticks: 5.0 s for 265 jobs, and 3.8 s for 500. Reclamation then fell from 0.9 s to 0.1 s.
 - History: a checkpoint counted 170 bytes, and now counts 26.
 
-RESULTS
+[The manual](../../docs/performance-headroom.md#500-jobs) has the final runs. Two more, one of each version, ended during their submissions on an overloaded machine. In the run with a p99 of 79 ms, a slow worker was excluded during the submissions. With one job on 1,000 lightweight workers and one-core coordinators, the median checkpoint took 93 and 70 ms, against 87 and 80 in 0.3.0, and a leader kill 1.9 and 1.3 s, against 3.0 and 3.9. On cores that other processes overloaded, both versions had checkpoints above 4 s.
 
 **The tail was not the mean.** After step 3 nearly every slow checkpoint lay in a young collection, which took 200 ms every 5 s, or in a snapshot, every 15 s. A lower priority removed the first kind. Snapshots remain, at up to 200 ms: every member serializes the jobs on its loop at the same entry.
 

@@ -13,6 +13,13 @@
 
 **Measured** on real processes: four blob nodes, one emptied while all jobs write. The parts were not timed separately.
 
-RESULTS
+| | Replicas of 24 to 40 KiB | Repair |
+|---|---|---|
+| 0.3.0 | 841 | 28 s |
+| 0.3.0, machine overloaded | 959; 1,235 | 114 s; 98 s |
+| Now | 787; 927; 1,238 | 2.0 s; 2.3 s; 2.8 s |
+| Now, machine overloaded | 978 | 10.5 s |
+
+Coordinators had one core each, except in the runs of 841 and 787.
 
 **Cost.** A reply to a heartbeat repeats up to 512 tasks, and a node has 16 repair threads in place of 2. More fsyncs run beside appends during a repair; their effect on checkpoints was not timed.
