@@ -3,10 +3,8 @@ package io.epochlog.system.query;
 import static io.epochlog.system.TestCluster.JOB_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.core.row.Operation;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.system.TestCluster;
-import io.epochlog.system.query.QueryOracle.LogRow;
 import io.epochlog.system.query.RandomQueries.Query;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
@@ -30,7 +28,6 @@ import org.junit.jupiter.params.provider.CsvSource;
  * order. After each, every table must equal PostgreSQL's own result of its query.
  */
 class QueryModelIT {
-  private static final int ROWS_PER_EPOCH = 300;
 
   private enum Event {
     KILL_WORKER,
@@ -47,9 +44,8 @@ class QueryModelIT {
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
 
   private final List<ModelSink> sinks = new ArrayList<>();
-  private final List<LogRow> rows = new ArrayList<>();
-  private final List<Integer> liveIndexes = new ArrayList<>();
   private final Random random = new Random();
+  private final RandomEventLog log = new RandomEventLog(random);
 
   QueryModelIT() throws IOException {}
 
@@ -62,11 +58,11 @@ class QueryModelIT {
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events, random);
     try (EventWriter writer = new EventWriter(cluster)) {
-      writeEpochs(writer, retracts);
+      log.writeEpochs(writer, retracts);
       checkTables();
       for (Event event : events) {
-        runEvent(event, () -> writeEpochs(writer, retracts));
-        writeEpochs(writer, retracts);
+        runEvent(event, () -> log.writeEpochs(writer, retracts));
+        log.writeEpochs(writer, retracts);
         checkTables();
       }
     }
@@ -126,39 +122,6 @@ class QueryModelIT {
     }
   }
 
-  private void writeEpochs(EventWriter writer, boolean retracts) {
-    for (int epoch = 0; epoch < 3; epoch++) {
-      int firstIndex = rows.size();
-      // Epochs that mostly retract leave groups with no row, or with only nulls.
-      int retractedPercent = retracts ? random.nextInt(100) : 0;
-      while (rows.size() < firstIndex + ROWS_PER_EPOCH) {
-        if (liveIndexes.isEmpty() || random.nextInt(100) >= retractedPercent) {
-          addRow(Operation.INSERT);
-        } else if (random.nextInt(4) > 0) {
-          retractRow(Operation.DELETE);
-        } else {
-          String card = retractRow(Operation.UPDATE_BEFORE).getFirst();
-          addRow(Operation.UPDATE_AFTER).set(0, card);
-        }
-      }
-      writer.writeEpoch(rows.subList(firstIndex, rows.size()));
-    }
-  }
-
-  private List<@Nullable String> addRow(Operation operation) {
-    liveIndexes.add(rows.size());
-    rows.add(new LogRow(operation, true, EventColumn.createRow(random)));
-    return rows.getLast().values();
-  }
-
-  private List<@Nullable String> retractRow(Operation operation) {
-    int index = liveIndexes.remove(/* index */ random.nextInt(liveIndexes.size()));
-    LogRow row = rows.get(index);
-    rows.set(index, new LogRow(row.operation(), false, row.values()));
-    rows.add(new LogRow(operation, false, row.values()));
-    return row.values();
-  }
-
   private void checkTables() throws SQLException {
     JobStatus job =
         cluster.waitForJob(
@@ -167,11 +130,12 @@ class QueryModelIT {
                 status.getSinksList().stream()
                     .allMatch(
                         sink ->
-                            sink.getCommittedRows() == rows.size()
+                            sink.getCommittedRows() == log.getRows().size()
                                 || sink.getLastError().contains("rejected")));
-    assertThat(job.getSinksList()).allMatch(sink -> sink.getCommittedRows() == rows.size());
+    assertThat(job.getSinksList())
+        .allMatch(sink -> sink.getCommittedRows() == log.getRows().size());
     long resultRowCount = 0;
-    try (QueryOracle oracle = new QueryOracle(postgres, rows)) {
+    try (QueryOracle oracle = new QueryOracle(postgres, log.getRows())) {
       for (ModelSink sink : sinks) {
         resultRowCount +=
             sink.isSqlite
@@ -180,7 +144,7 @@ class QueryModelIT {
                 : oracle.assertTable(sink.query, sink.name);
       }
     }
-    assertThat(resultRowCount).isGreaterThan(ROWS_PER_EPOCH);
+    assertThat(resultRowCount).isGreaterThan(RandomEventLog.ROWS_PER_EPOCH);
   }
 
   private List<List<@Nullable Object>> readSqliteRows(ModelSink sink, String columnNames)
