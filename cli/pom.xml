@@ -69,7 +69,6 @@
     <dependency>
       <groupId>io.epochlog</groupId>
       <artifactId>epochlog-valkey</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <!-- Provided scope keeps its many JAR files off the class path; they go to lib/sinks/iceberg. -->
     <dependency>

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -69,6 +70,13 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       names = "--features",
       description = "Compute each card's count, sum and last time from whole events with a query.")
   boolean computesFeatures;
+
+  @Option(
+      names = "--valkey-shards",
+      paramLabel = "N",
+      description =
+          "Add a sink of counts and sums in N temporary Valkey servers. It implies --features.")
+  int valkeyShardCount;
 
   @Mixin private final LoadOptions load = new LoadOptions();
 
@@ -143,6 +151,7 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
   /** Applies the defaults that depend on other flags, and refuses wrong combinations. */
   private void resolveOptions() {
     Predicate<String> isSet = command.commandLine().getParseResult()::hasMatchedOption;
+    computesFeatures |= valkeyShardCount > 0;
     if (hasKafkaInput()) {
       load.rate = isSet.test("--rate") ? load.rate : LoadOptions.KAFKA_RATE;
       load.actorCount =
@@ -172,7 +181,9 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
     if (hasKafkaInput() && !load.isKeyed() && !sinkOptions.sinks.contains("digest")) {
       throw new CommandException("Kafka input with --mode append needs --sink digest");
     }
-    if (hasKafkaInput() && getSplitCount() % sinkOptions.sinks.size() != 0) {
+    if (hasKafkaInput()
+        && IntStream.of(sinkOptions.sinks.size(), valkeyShardCount)
+            .anyMatch(shardCount -> shardCount > 0 && getSplitCount() % shardCount != 0)) {
       throw new CommandException("Kafka input needs --actors to be a multiple of the shard count");
     }
   }
@@ -183,13 +194,15 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       printNotice("Warning: " + directory + " is in memory, so fsync costs nothing; pass --dir");
     }
     Path jobFile = directory.resolve("job.yaml");
-    try (BenchSink sink = sinkOptions.createSink(load, directory)) {
+    try (BenchSink sink = sinkOptions.createSink(load, directory);
+        LocalValkey valkey =
+            valkeyShardCount > 0 ? new LocalValkey(directory, valkeyShardCount) : null) {
       GeneratorSource unscheduled = load.createSource(0, getSplitCount());
       try (KafkaInput kafka =
           hasKafkaInput()
               ? new KafkaInput(directory, input, unscheduled, load.isKeyed() && !computesFeatures)
               : null) {
-        BenchJob draft = new BenchJob(unscheduled, kafka, sink);
+        BenchJob draft = new BenchJob(unscheduled, kafka, sink, valkey);
         // A wrong flag is reported before any node starts.
         parseJobFile(writeJobFile(jobFile, draft, 0));
         if (load.isKeyed()) {
@@ -263,7 +276,11 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       warehouse.remove("mode");
       warehouse.put("query", FeatureTable.QUERY);
     }
-    fields.put("sinks", List.of(warehouse));
+    fields.put(
+        "sinks",
+        job.valkey() == null
+            ? List.of(warehouse)
+            : List.of(warehouse, job.valkey().getStore().createJobFields()));
     return Files.writeString(jobFile, new YAMLMapper().writeValueAsString(fields));
   }
 

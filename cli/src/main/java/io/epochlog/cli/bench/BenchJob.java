@@ -9,12 +9,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source generates the rows of each split
  * @param kafka null if the job's source is the generator
+ * @param valkey null without an online store
  */
-record BenchJob(GeneratorSource source, @Nullable KafkaInput kafka, BenchSink sink) {
+record BenchJob(
+    GeneratorSource source,
+    @Nullable KafkaInput kafka,
+    BenchSink sink,
+    @Nullable LocalValkey valkey) {
   static final String NAME = "bench";
 
   BenchJob withSource(GeneratorSource other) {
-    return new BenchJob(other, kafka, sink);
+    return new BenchJob(other, kafka, sink, valkey);
   }
 
   int getSplitCount() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,9 @@ final class BenchRun {
   private final CommitTracker commits;
   private final JobMonitor monitor;
   private final NavigableMap<Phase, Long> phaseStartMillis = new TreeMap<>();
-  private @Nullable SinkObserver observer;
+  private final CommitTracker onlineCommits;
+  private final Map<Phase, Latencies.Summary> onlineFreshness = new EnumMap<>(Phase.class);
+  private List<SinkObserver> observers = List.of();
   private @Nullable Double catchUpSeconds;
   private long nextOffsetReportMillis;
   private long gateEndMillis = Long.MAX_VALUE;
@@ -63,6 +66,7 @@ final class BenchRun {
     this.notices = notices;
     meter = new ProcessMeter(cluster.getNodes().stream().map(BenchRun::describeProcess).toList());
     commits = new CommitTracker(job.source().getSchedule(), job.getSplitCount());
+    onlineCommits = new CommitTracker(job.source().getSchedule(), job.getSplitCount());
     monitor = new JobMonitor(admin, job, this::checkHealth, notices);
   }
 
@@ -78,19 +82,28 @@ final class BenchRun {
     StoreFigures stores;
     SqlProgress progress = new SqlProgress(sink.database(), sink.getProgressTable());
     try (SinkObserver started =
-        new SinkObserver(progress, job.getRows(), commits, load.vnodeCount)) {
-      observer = started;
+            new SinkObserver(progress, job.getRows(), commits, load.vnodeCount);
+        SinkObserver online =
+            job.valkey() == null
+                ? null
+                : new SinkObserver(
+                    job.valkey().getStore().openProgress(monitor.getStatus()),
+                    job.getRows(),
+                    onlineCommits,
+                    load.vnodeCount)) {
+      observers = online == null ? List.of(started) : List.of(started, online);
       monitor.waitUntilTime("warm-up", loadStartMillis + load.warmUp.toMillis());
       start = takeAlignedReading("warm-up");
       StoreFigures storesAtStart = readStores(progress);
       monitor.setRecordingSaves(true);
       runPhases(start.timeMillis());
+      recordOnlineFreshness();
       end =
           load.pauseSource
               ? MeterReading.readAfterLastRow(commits, meter)
               : takeAlignedReading("last epoch");
       stores = readStores(progress).subtractCounters(storesAtStart);
-      observer = null;
+      observers = List.of();
     }
     // The rows and barriers that were due in the window's last moment count too.
     waitForCheckpointAfter(end.timeMillis());
@@ -99,7 +112,7 @@ final class BenchRun {
   }
 
   private void runPhases(long startMillis) throws IOException, SQLException {
-    phaseStartMillis.put(Phase.HEALTHY, startMillis);
+    startPhase(Phase.HEALTHY, startMillis);
     commits.setMeasuringFreshness(load.isPaced());
     // Waiting for the next epoch's commit adds the other half.
     long alignmentMillis = load.hasOutage() ? 0 : getCheckpointInterval().toMillis() / 2;
@@ -112,7 +125,7 @@ final class BenchRun {
         monitor.callWhilePolling(
             "outage", STEP_TIMEOUT, () -> sink.database().startOutage(sink.getProgressTable()))) {
       long outageMillis = System.currentTimeMillis();
-      phaseStartMillis.put(Phase.OUTAGE, outageMillis);
+      startPhase(Phase.OUTAGE, outageMillis);
       monitor.waitUntilTime("outage", outageMillis + load.outage.toMillis());
       if (load.pauseSource) {
         waitForCheckpointAfter(System.currentTimeMillis());
@@ -130,7 +143,7 @@ final class BenchRun {
       commits.startCatchUp();
     }
     long returnMillis = System.currentTimeMillis();
-    phaseStartMillis.put(Phase.CATCH_UP, returnMillis);
+    startPhase(Phase.CATCH_UP, returnMillis);
     if (load.restartReaders) {
       monitor
           .callWhilePolling("restart", STEP_TIMEOUT, this::startWorkers)
@@ -144,12 +157,26 @@ final class BenchRun {
     catchUpSeconds = Math.max(0, commits.getCaughtUpMillis().orElseThrow() - returnMillis) / 1e3;
   }
 
+  private void startPhase(Phase phase, long startMillis) {
+    recordOnlineFreshness();
+    phaseStartMillis.put(phase, startMillis);
+    onlineCommits.setMeasuringFreshness(load.isPaced());
+  }
+
+  /** Assigns the online store's commits since the previous call to the current phase. */
+  private void recordOnlineFreshness() {
+    Latencies freshness = onlineCommits.takeFreshness();
+    if (!freshness.isEmpty()) {
+      onlineFreshness.put(phaseStartMillis.lastKey(), freshness.computeSummary());
+    }
+  }
+
   /**
    * Reads the meters when the sink has just committed an epoch. Work comes in a burst around each
    * barrier, so a window with other edges could count an epoch's rows without its CPU time.
    */
   private MeterReading takeAlignedReading(String activity) {
-    long epoch = admin.getJobStatus(BenchJob.NAME).getSinks(0).getTruncatedEpoch();
+    long epoch = JobMonitor.getSinkStatus(admin.getJobStatus(BenchJob.NAME)).getTruncatedEpoch();
     monitor.waitUntil(
         activity,
         STEP_TIMEOUT,
@@ -228,7 +255,21 @@ final class BenchRun {
     notices.accept(
         "Checking %s rows against the regenerated input"
             .formatted(Formats.formatCount(monitor.getStatus().getSavedRows())));
-    return sink.checkOutput(job.getRows(), monitor.fetchSavedRowCounts());
+    long[] rowCounts = monitor.fetchSavedRowCounts();
+    CheckResult result = sink.checkOutput(job.getRows(), rowCounts);
+    List<String> problems = new ArrayList<>(result.problems());
+    if (job.valkey() != null) {
+      OnlineStore store = job.valkey().getStore();
+      for (int shard = 0; shard < store.urls().size(); shard++) {
+        for (String problem :
+            store
+                .checkShard(shard, job.getRows(), job.getRows().sumBySplit(rowCounts))
+                .problems()) {
+          problems.add("Valkey shard " + shard + ": " + problem);
+        }
+      }
+    }
+    return new CheckResult(result.rowCount(), problems);
   }
 
   private BenchReport createReport(
@@ -262,11 +303,14 @@ final class BenchRun {
     progress
         .readDatabaseCpuSeconds()
         .ifPresent(seconds -> cpuSeconds.put(StoreFigures.POSTGRES, seconds));
+    if (job.valkey() != null) {
+      cpuSeconds.put("valkey", job.valkey().readCpuSeconds());
+    }
     long changedKeyCount =
         load.isKeyed() && sink.type() == BenchSink.Type.POSTGRES
             ? PostgresMeter.countChangedKeys(sink.database(), sink.table())
             : 0;
-    return new StoreFigures(cpuSeconds, changedKeyCount, Map.of());
+    return new StoreFigures(cpuSeconds, changedKeyCount, onlineFreshness);
   }
 
   private void checkHealth() {
@@ -275,9 +319,7 @@ final class BenchRun {
       job.kafka().recordSavedOffsets(job.getRows().sumBySplit(monitor.fetchSavedRowCounts()));
     }
     meter.checkAlive();
-    if (observer != null) {
-      observer.checkPolling();
-    }
+    observers.forEach(SinkObserver::checkPolling);
   }
 
   private Duration getCheckpointInterval() {

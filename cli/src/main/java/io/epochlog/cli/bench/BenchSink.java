@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 public record BenchSink(
     Type type, WriteMode mode, SinkDatabase database, String table, @Nullable PostgresServer server)
     implements AutoCloseable {
+  static final String NAME = "warehouse";
+
   private static final int POSTGRES_LOADER_COUNT = 8;
 
   /** The sink's connector. */
@@ -54,7 +56,7 @@ public record BenchSink(
   /** Returns the sink's entry in a job file. */
   Map<String, Object> createJobFields(Map<String, String> extraFields) {
     Map<String, Object> fields = new LinkedHashMap<>(extraFields);
-    fields.put("name", "warehouse");
+    fields.put("name", NAME);
     fields.put("type", type.name().toLowerCase(Locale.ROOT));
     if (mode != WriteMode.APPEND) {
       fields.put("mode", mode.name().toLowerCase(Locale.ROOT));

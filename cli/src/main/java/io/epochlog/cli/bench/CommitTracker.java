@@ -14,7 +14,7 @@ public final class CommitTracker {
 
   private final OfferSchedule schedule;
   private final long[] rowCounts;
-  private final Latencies freshness = new Latencies();
+  private Latencies freshness = new Latencies();
   private final SplittableRandom random = new SplittableRandom(0);
   private long totalRowCount;
   private long rowCountBeforeCatchUp;
@@ -64,6 +64,13 @@ public final class CommitTracker {
   /** Returns the times from scheduled offer to commit. Call it once they are no longer measured. */
   public synchronized Latencies getFreshness() {
     return freshness;
+  }
+
+  /** Returns the times from scheduled offer to commit since the previous call. */
+  synchronized Latencies takeFreshness() {
+    Latencies taken = freshness;
+    freshness = new Latencies();
+    return taken;
   }
 
   /** Returns the rows that the sink has committed. */

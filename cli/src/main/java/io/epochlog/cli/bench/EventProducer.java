@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
@@ -75,6 +76,18 @@ public final class EventProducer implements AutoCloseable {
       }
     }
     checkSending();
+  }
+
+  /** Returns how long the oldest unsent row of {@code partitions} has been due. */
+  public long getLagMillis(VnodeRange partitions) {
+    long nowMillis = System.currentTimeMillis();
+    return IntStream.range(partitions.start(), partitions.end())
+        .filter(_ -> schedule.isPaced() && !closed)
+        .mapToLong(
+            partition ->
+                nowMillis
+                    - schedule.getOfferTimeMicros(partition, sentRowCounts.get(partition)) / 1000)
+        .reduce(0, Math::max);
   }
 
   /** Throws if a record could not be sent. */

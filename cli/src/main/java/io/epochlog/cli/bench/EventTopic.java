@@ -26,6 +26,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.StreamWriteFeature;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -46,6 +47,8 @@ public record EventTopic(
   /** A submission recognizes the partitioner from the existing records, as in a real topic. */
   private static final int INITIAL_RECORD_COUNT = 256;
 
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
   private static final Column EVENT_COUNT = new Column("event_count", ColumnType.INT64);
 
   /** Creates a Kafka client, which the caller closes. */
@@ -131,7 +134,7 @@ public record EventTopic(
 
   private static byte[] encodeJson(List<Column> columns, List<Object> values) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
-    try (JsonGenerator json = JsonMapper.shared().createGenerator(bytes)) {
+    try (JsonGenerator json = JSON.createGenerator(bytes)) {
       json.writeStartObject();
       for (int index = 0; index < values.size(); index++) {
         json.writeName((index < columns.size() ? columns.get(index) : EVENT_COUNT).name());

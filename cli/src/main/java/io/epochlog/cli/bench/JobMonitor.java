@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Polls a benchmark's job while the run waits for something, and keeps its checkpoints. */
 final class JobMonitor {
@@ -28,6 +29,7 @@ final class JobMonitor {
 
   private final AdminClient admin;
   private final InputRows input;
+  private final @Nullable KafkaInput kafka;
   private final Runnable healthCheck;
   private final Consumer<String> notices;
   private final CheckpointHistory history = new CheckpointHistory();
@@ -40,6 +42,7 @@ final class JobMonitor {
 
   JobMonitor(AdminClient admin, BenchJob job, Runnable healthCheck, Consumer<String> notices) {
     this.admin = admin;
+    this.kafka = job.kafka();
     this.input = job.getRows();
     this.healthCheck = healthCheck;
     this.notices = notices;
@@ -51,7 +54,14 @@ final class JobMonitor {
   }
 
   SinkStatus getSinkStatus() {
-    return status.getSinks(0);
+    return getSinkStatus(status);
+  }
+
+  static SinkStatus getSinkStatus(JobStatus job) {
+    return job.getSinksList().stream()
+        .filter(sink -> sink.getName().equals(BenchSink.NAME))
+        .findFirst()
+        .orElseThrow();
   }
 
   SaveDelays getSaveDelays() {
@@ -134,6 +144,10 @@ final class JobMonitor {
       lastProgressNanos = System.nanoTime();
       long seconds = Duration.ofNanos(lastProgressNanos - startNanos).toSeconds();
       notices.accept("%4d s  %-9s %s".formatted(seconds, activity, describeStatus()));
+      long lagMillis = kafka == null ? 0 : kafka.getProducerLagMillis();
+      if (lagMillis > SLOW_POLL.toMillis()) {
+        notices.accept("Warning: the Kafka producer is " + lagMillis + " ms behind its schedule");
+      }
     }
   }
 

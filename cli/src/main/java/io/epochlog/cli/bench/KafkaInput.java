@@ -24,7 +24,7 @@ public final class KafkaInput implements AutoCloseable {
   private static final long MAX_UNSAVED_ROW_COUNT = 10_000_000;
 
   private static final int MAX_THREAD_COUNT = 12;
-  private static final long ROWS_PER_SECOND_PER_THREAD = 120_000;
+  private static final long ROWS_PER_SECOND_PER_THREAD = 100_000;
   private static final Duration DELETION_INTERVAL = Duration.ofSeconds(2);
 
   private final Closer resources = Closer.create();
@@ -92,6 +92,12 @@ public final class KafkaInput implements AutoCloseable {
             Math.ceilDiv(rowsPerSecond, ROWS_PER_SECOND_PER_THREAD),
             1,
             Math.min(partitionCount, MAX_THREAD_COUNT)));
+  }
+
+  long getProducerLagMillis() {
+    return producer == null
+        ? 0
+        : producer.getLagMillis(new VnodeRange(0, topic.rows().partitionCount()));
   }
 
   /** Stops sending events. */

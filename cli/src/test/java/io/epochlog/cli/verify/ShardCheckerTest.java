@@ -57,7 +57,7 @@ class ShardCheckerTest {
   @BeforeEach
   void openSink() throws Exception {
     postgres.executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
-    postgres.executeSql(Files.readString(Path.of("../benchmarks/cluster/card-events.sql")));
+    postgres.executeSql(Files.readString(Path.of("src/test/resources/card-events.sql")));
     ConnectorOptions options =
         ConnectorOptions.create("postgres", Path.of("."))
             .withOption("url", postgres.getUrl())

@@ -8,25 +8,6 @@ import org.apache.flink.table.api.TableEnvironment;
 
 /** The features in Flink SQL, with the JobManager and the TaskManager in this process. */
 public final class FlinkSqlJob {
-  /** The timestamp stays text, so that only the last one of each key is parsed. */
-  private static final String SOURCE_TABLE =
-      """
-      CREATE TABLE events (card_token STRING NOT NULL, amount_cents BIGINT, event_time STRING) WITH (
-        'connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s',
-        'scan.startup.mode' = 'earliest-offset', 'format' = 'json',
-        'properties.fetch.min.bytes' = '1048576', 'properties.fetch.max.wait.ms' = '50',
-        'properties.max.poll.records' = '5000', 'properties.receive.buffer.bytes' = '-1')
-      """;
-
-  private static final String SINK_TABLE =
-      """
-      CREATE TABLE features (card_token STRING PRIMARY KEY NOT ENFORCED, event_count BIGINT,
-          amount_cents BIGINT, event_time STRING) WITH (
-        'connector' = 'jdbc', 'table-name' = '%s',
-        'url' = '%s?user=postgres&stringtype=unspecified&reWriteBatchedInserts=true',
-        'sink.buffer-flush.max-rows' = '10000', 'sink.buffer-flush.interval' = '100ms')
-      """;
-
   private FlinkSqlJob() {}
 
   /** Takes the bootstrap servers, the table, the JDBC URL, and then Flink settings as KEY=VALUE. */
@@ -37,8 +18,25 @@ public final class FlinkSqlJob {
       configuration.setString(setting.substring(0, separator), setting.substring(separator + 1));
     }
     TableEnvironment tables = TableEnvironment.create(configuration);
-    tables.executeSql(SOURCE_TABLE.formatted(EventTopic.NAME, arguments[0]));
-    tables.executeSql(SINK_TABLE.formatted(arguments[1], arguments[2]));
+    // The timestamp stays text, so that only the last one of each key is parsed.
+    tables.executeSql(
+        """
+      CREATE TABLE events (card_token STRING NOT NULL, amount_cents BIGINT, event_time STRING) WITH (
+        'connector' = 'kafka', 'topic' = '%s', 'properties.bootstrap.servers' = '%s',
+        'scan.startup.mode' = 'earliest-offset', 'format' = 'json',
+        'properties.fetch.min.bytes' = '1048576', 'properties.fetch.max.wait.ms' = '50',
+        'properties.max.poll.records' = '5000', 'properties.receive.buffer.bytes' = '-1')
+      """
+            .formatted(EventTopic.NAME, arguments[0]));
+    tables.executeSql(
+        """
+      CREATE TABLE features (card_token STRING PRIMARY KEY NOT ENFORCED, event_count BIGINT,
+          amount_cents BIGINT, event_time STRING) WITH (
+        'connector' = 'jdbc', 'table-name' = '%s',
+        'url' = '%s?user=postgres&stringtype=unspecified&reWriteBatchedInserts=true',
+        'sink.buffer-flush.max-rows' = '10000', 'sink.buffer-flush.interval' = '100ms')
+      """
+            .formatted(arguments[1], arguments[2]));
     tables
         .executeSql(
             "INSERT INTO features SELECT card_token, COUNT(*), SUM(amount_cents),"
