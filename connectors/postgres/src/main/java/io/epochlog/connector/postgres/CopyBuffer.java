@@ -20,6 +20,9 @@ final class CopyBuffer {
   private static final int NUMERIC_BASE = 10_000;
   private static final int NUMERIC_BASE_DIGITS = 4;
   private static final short NUMERIC_NEGATIVE = 0x4000;
+  private static final short NUMERIC_NAN = (short) 0xC000;
+  private static final short NUMERIC_POSITIVE_INFINITY = (short) 0xD000;
+  private static final short NUMERIC_NEGATIVE_INFINITY = (short) 0xF000;
   private static final int[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000};
 
   /** Enough for the largest float64, and for a sum that includes the smallest. */
@@ -171,6 +174,15 @@ final class CopyBuffer {
       rest = division[0];
     } while (rest.signum() != 0);
     putNumericDigits(digitCount, value.signum() < 0, scale);
+  }
+
+  /** Writes NaN, or an infinity, which the server accepts from version 14 on. */
+  void putNonFiniteNumeric(double value) {
+    short infinitySign = value > 0 ? NUMERIC_POSITIVE_INFINITY : NUMERIC_NEGATIVE_INFINITY;
+    beginField(4 * Short.BYTES)
+        .putInt(0)
+        .putShort(Double.isNaN(value) ? NUMERIC_NAN : infinitySign)
+        .putShort((short) 0);
   }
 
   private void putNumericDigits(int digitCount, boolean negative, int scale) {

@@ -297,6 +297,11 @@ final class FieldEncoder {
       output.putNumeric(values.getLong(row), sourceType.scale());
       return;
     }
+    boolean isFloat = sourceType.kind() == Kind.FLOAT32 || sourceType.kind() == Kind.FLOAT64;
+    if (isFloat && column.keepsNonFinite() && !Double.isFinite(getDouble(values, row))) {
+      output.putNonFiniteNumeric(getDouble(values, row));
+      return;
+    }
     encodeDecimal(getDecimal(values, row), output);
   }
 

@@ -4,18 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectionQuota;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.SqlGroupingContract;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -90,5 +95,18 @@ final class GroupedSinkTest extends PostgresFixture {
     plan.addColumnsBuilder().setName("total").setAggregate(Aggregate.SUM);
     plan.addColumnsBuilder().setName("name").setAggregate(Aggregate.MAX);
     return openVnodeDriver(createOptions(server.getPort()).withQuery(plan.build()), SCHEMA, vnode);
+  }
+
+  @Nested
+  final class Contract extends SqlGroupingContract {
+    @Override
+    protected ConnectorOptions getConnectionOptions() {
+      return createOptions(server.getPort());
+    }
+
+    @Override
+    protected Connection openConnection() throws SQLException {
+      return server.openConnection();
+    }
   }
 }

@@ -9,8 +9,11 @@ import java.util.List;
  * Where the values of a log column or a metadata column go.
  *
  * @param bufferIndex the argument for {@link RowBuffer#getColumn}
+ * @param keepsNonFinite whether NaN and infinity are also stored in a sum or as text, as the result
+ *     of a grouped query needs
  */
-public record ColumnMapping(int bufferIndex, Column source, TableColumn target) {
+public record ColumnMapping(
+    int bufferIndex, Column source, TableColumn target, boolean keepsNonFinite) {
   /** Returns the quoted name of the target column. */
   public String getSqlName() {
     return TableName.quoteIdentifier(target.name());

@@ -49,7 +49,8 @@ public final class ColumnMatcher {
             null);
       }
       if (target.isPresent() && !target.get().isGenerated()) {
-        mappings.add(new ColumnMapping(index, sources.get(index), target.get()));
+        mappings.add(
+            new ColumnMapping(index, sources.get(index), target.get(), options.isGrouped()));
       } else if (target.isPresent() && index < logColumnCount) {
         throw new SinkException(
             SinkException.Kind.REJECTED,

@@ -42,7 +42,7 @@ final class CompareFunction extends Function {
   }
 
   /** SQLite spells infinity as Inf. */
-  private static double parseDouble(String text) {
+  static double parseDouble(String text) {
     return Double.parseDouble(text.endsWith("Inf") ? text + "inity" : text);
   }
 }

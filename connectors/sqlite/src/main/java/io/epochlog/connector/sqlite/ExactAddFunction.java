@@ -4,6 +4,7 @@ import io.epochlog.connector.sql.RejectedRowException;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.core.Codes;
@@ -14,6 +15,8 @@ import org.sqlite.core.Codes;
  */
 final class ExactAddFunction extends Function {
   static final String NAME = "epochlog_add";
+
+  private static final Pattern NON_FINITE_PATTERN = Pattern.compile("NaN|-?Inf(inity)?");
 
   private final SqliteValues[] converters;
   private @Nullable RejectedRowException failure;
@@ -32,6 +35,15 @@ final class ExactAddFunction extends Function {
   @Override
   protected void xFunc() throws SQLException {
     SqliteValues converter = converters[value_int(3)];
+    double nonFiniteSum = converter.keepsNonFinite() ? readNonFinite(0) + readNonFinite(1) : 0;
+    if (Double.isNaN(nonFiniteSum)) {
+      result("NaN");
+      return;
+    }
+    if (Double.isInfinite(nonFiniteSum)) {
+      result(nonFiniteSum);
+      return;
+    }
     try {
       BigDecimal delta = readArgument(1, converter).multiply(BigDecimal.valueOf(value_int(2)));
       switch (converter.convertSum(readArgument(0, converter).add(delta))) {
@@ -43,6 +55,18 @@ final class ExactAddFunction extends Function {
       failure = e;
       error(NAME + " failed");
     }
+  }
+
+  /** Returns the argument at {@code index} if it is NaN or infinite, and otherwise 0. */
+  private double readNonFinite(int index) throws SQLException {
+    return switch (value_type(index)) {
+      case Codes.SQLITE_FLOAT -> Double.isFinite(value_double(index)) ? 0 : value_double(index);
+      case Codes.SQLITE_TEXT ->
+          NON_FINITE_PATTERN.matcher(value_text(index)).matches()
+              ? CompareFunction.parseDouble(value_text(index))
+              : 0;
+      default -> 0;
+    };
   }
 
   private BigDecimal readArgument(int index, SqliteValues converter) throws SQLException {

@@ -44,6 +44,10 @@ final class SqliteValues {
     this.affinity = getAffinity(column.target().typeName().toUpperCase(Locale.ROOT));
   }
 
+  boolean keepsNonFinite() {
+    return isFloat && column.keepsNonFinite();
+  }
+
   RejectedRowException createError(String description) {
     return column.createConversionError(description);
   }
@@ -117,7 +121,7 @@ final class SqliteValues {
   }
 
   private Object convertDouble(double value) throws SQLException {
-    if (affinity == Affinity.TEXT) {
+    if (affinity == Affinity.TEXT || (keepsNonFinite() && Double.isNaN(value))) {
       return Double.toString(value);
     }
     if (Double.isNaN(value)) {

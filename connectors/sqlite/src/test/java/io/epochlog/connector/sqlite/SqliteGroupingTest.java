@@ -1,0 +1,23 @@
+package io.epochlog.connector.sqlite;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.testing.SqlGroupingContract;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.io.TempDir;
+
+final class SqliteGroupingTest extends SqlGroupingContract {
+  @TempDir Path directory;
+
+  @Override
+  protected ConnectorOptions getConnectionOptions() {
+    return ConnectorOptions.create("sqlite", directory).withOption("path", "groups.db");
+  }
+
+  @Override
+  protected Connection openConnection() throws SQLException {
+    return DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("groups.db"));
+  }
+}
