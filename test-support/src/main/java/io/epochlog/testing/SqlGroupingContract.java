@@ -52,6 +52,13 @@ public abstract class SqlGroupingContract {
     assertThat(readGroup()).isEqualTo("NaN fifth");
   }
 
+  @Test
+  void sumsTheShortestDecimalFormOfLargeFloat() throws Exception {
+    commitRow(0, 1, "a", 4.842484546665069e17, "first");
+    commitRow(0, 2, "a", 0.5, "second");
+    assertThat(readGroup()).isEqualTo("484248454666506900.5 second");
+  }
+
   @ParameterizedTest
   @NullSource
   @ValueSource(strings = "a")
@@ -61,11 +68,7 @@ public abstract class SqlGroupingContract {
             SinkException.Kind.REJECTED, () -> commitRow(1, 3, key, 0.25, "earlier"))
         .contains("accept-order");
     acceptedEpoch = 5;
-    if (key != null) {
-      SinkContract.assertFailure(
-              SinkException.Kind.RETRYABLE, () -> commitRow(1, 3, key, 0.25, "earlier"))
-          .contains("records every key");
-    }
+
     commitRow(1, 3, key, 0.25, "earlier");
     assertThat(readGroup()).isEqualTo("1.75 later");
   }

@@ -36,7 +36,8 @@ final class SqliteKeyTable implements KeyTable {
     this.connection = connection;
     this.table = table;
     columnNames = KeyTable.listKeyColumnNames(keyColumns.size());
-    converters = keyColumns.stream().map(SqliteValues::new).toList();
+    converters =
+        keyColumns.stream().map(column -> new SqliteValues(column, /* isSummed= */ false)).toList();
     String definitions =
         IntStream.range(0, columnNames.size())
             .mapToObj(

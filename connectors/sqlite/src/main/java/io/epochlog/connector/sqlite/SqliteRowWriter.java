@@ -81,7 +81,10 @@ final class SqliteRowWriter implements RowWriter {
             .filter(name -> !ColumnMapping.listTargetNames(columns).contains(name))
             .map(TableName::quoteIdentifier)
             .toList();
-    converters = columns.stream().map(SqliteValues::new).toArray(SqliteValues[]::new);
+    converters =
+        columns.stream()
+            .map(column -> new SqliteValues(column, options.isSummed(column.bufferIndex())))
+            .toArray(SqliteValues[]::new);
     addFunction = new ExactAddFunction(converters);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, addFunction);
     org.sqlite.Function.create(connection, CompareFunction.NAME, new CompareFunction(columns));

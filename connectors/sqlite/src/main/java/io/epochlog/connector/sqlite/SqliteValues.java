@@ -29,6 +29,7 @@ final class SqliteValues {
   private final ColumnMapping column;
   private final Affinity affinity;
   private final boolean isFloat;
+  private final boolean isSummed;
 
   private enum Affinity {
     NUMERIC,
@@ -37,7 +38,8 @@ final class SqliteValues {
     REAL
   }
 
-  SqliteValues(ColumnMapping column) {
+  SqliteValues(ColumnMapping column, boolean isSummed) {
+    this.isSummed = isSummed;
     Kind kind = column.source().type().kind();
     this.isFloat = kind == Kind.FLOAT32 || kind == Kind.FLOAT64;
     this.column = column;
@@ -85,6 +87,16 @@ final class SqliteValues {
     if (wideSum != null) {
       // It only reaches ExactAddFunction.
       return wideSum.toPlainString();
+    }
+    if (isSummed && isFloat) {
+      boolean isFloat32 = column.source().type().kind() == Kind.FLOAT32;
+      double value = isFloat32 ? values.getFloat(row) : values.getDouble(row);
+      if (Double.isFinite(value)
+          && Math.abs(value) > (isFloat32 ? 0x1p24 : 0x1p53)
+          && Math.abs(value) <= (isFloat32 ? Float.MAX_VALUE : 0x1p63)) {
+        // A sum adds the shortest decimal form, whereas readReal would return the exact integer.
+        return isFloat32 ? Float.toString((float) value) : Double.toString(value);
+      }
     }
     return switch (column.source().type().kind()) {
       case BOOLEAN, INT8, INT16, INT32, INT64 -> convertInteger(values.getLong(row));
