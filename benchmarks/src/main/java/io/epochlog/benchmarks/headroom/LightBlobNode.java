@@ -48,6 +48,8 @@ final class LightBlobNode {
 
   private void handleResponse(BlobHeartbeatResponse response) {
     sendFullInventory = response.getSendFullInventory();
+    // As a real node does, this one answers a request for its inventory at once.
+    boolean inventoryRequested = sendFullInventory && !heartbeat.getFullInventory();
     heartbeat.setInventoryToken(response.getInventoryToken());
     if (response.hasFirstNewBlobId() && !heartbeat.hasFirstNewBlobId()) {
       heartbeat.setFirstNewBlobId(response.getFirstNewBlobId());
@@ -55,7 +57,9 @@ final class LightBlobNode {
     response.getDeleteBlobIdsList().forEach(lengths::remove);
     changedBlobIds.addAll(response.getDeleteBlobIdsList());
     long intervalMillis = Math.max(HEARTBEAT_INTERVAL_MILLIS, response.getMinHeartbeatIntervalMs());
-    client.getLoop().schedule(Duration.ofMillis(intervalMillis), this::sendHeartbeat);
+    client
+        .getLoop()
+        .schedule(Duration.ofMillis(inventoryRequested ? 0 : intervalMillis), this::sendHeartbeat);
   }
 
   private CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {

@@ -3,7 +3,9 @@ package io.epochlog.coordinator.consensus.election;
 import io.epochlog.rpc.proto.DelaySummary;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 
 /** Summarizes the longest delays of the last six seconds that had a sample. */
 final class DelayWindow {
@@ -16,6 +18,22 @@ final class DelayWindow {
 
   private long bucketNumber;
   private int currentMillis;
+
+  /**
+   * Returns, for each measure, the longest delay of the {@code linkCount} fastest {@code links}.
+   */
+  static DelaySummary summarizeFastest(List<DelaySummary> links, int linkCount) {
+    return DelaySummary.newBuilder()
+        .setCurrentMs(selectDelay(links, linkCount, DelaySummary::getCurrentMs))
+        .setSustainedMs(selectDelay(links, linkCount, DelaySummary::getSustainedMs))
+        .setPeakMs(selectDelay(links, linkCount, DelaySummary::getPeakMs))
+        .build();
+  }
+
+  private static int selectDelay(
+      List<DelaySummary> links, int linkCount, ToIntFunction<DelaySummary> measure) {
+    return links.stream().mapToInt(measure).sorted().limit(linkCount).max().orElse(0);
+  }
 
   void recordDelay(long nowNanos, long delayNanos) {
     if (Math.floorDiv(nowNanos, BUCKET_NANOS) != bucketNumber) {

@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -307,6 +306,7 @@ public final class GroupMonitor {
     Optional<MemberReport> leader =
         members.stream()
             .filter(member -> member.getState().getLeader() && member.getState().getTerm() >= term)
+            .filter(member -> leaderMonitor != null || !hasStalledLink(member))
             .findFirst();
     tickRate = leader.map(this::chooseTickRate).orElse(TickRate.ALERT);
     if (leader.isPresent()) {
@@ -329,6 +329,12 @@ public final class GroupMonitor {
     }
     ownReport = members.getFirst();
     return members;
+  }
+
+  private boolean hasStalledLink(MemberReport leader) {
+    DelaySummary link = getSession(new NodeId(leader.getMemberId())).getRoundTrips().getSummary();
+    return ownReport.getHeardIdsCount() >= membership.getMajorityCount()
+        && LeadershipPolicy.isLinkStalled(ownReport, link, loop.getNanoTime() - termChangeNanos);
   }
 
   /**
@@ -451,20 +457,7 @@ public final class GroupMonitor {
             .filter(this::isConnected)
             .map(session -> session.getRoundTrips().getSummary())
             .toList();
-    return DelaySummary.newBuilder()
-        .setCurrentMs(selectMajorityDelay(links, DelaySummary::getCurrentMs))
-        .setSustainedMs(selectMajorityDelay(links, DelaySummary::getSustainedMs))
-        .setPeakMs(selectMajorityDelay(links, DelaySummary::getPeakMs))
-        .build();
-  }
-
-  private int selectMajorityDelay(List<DelaySummary> links, ToIntFunction<DelaySummary> measure) {
-    return links.stream()
-        .mapToInt(measure)
-        .sorted()
-        .limit(membership.getMajorityCount() - 1L)
-        .max()
-        .orElse(0);
+    return DelayWindow.summarizeFastest(links, membership.getMajorityCount() - 1);
   }
 
   /**

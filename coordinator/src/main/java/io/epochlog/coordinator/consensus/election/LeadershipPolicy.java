@@ -43,6 +43,9 @@ final class LeadershipPolicy {
   /** What each percent of a member's own processor load adds to {@link #MIN_DELAY_MILLIS}. */
   private static final int MILLIS_PER_CPU_PERCENT = 2;
 
+  /** The default election timeout, after which a silent leader is replaced too. */
+  private static final int STALLED_LINK_MILLIS = 500;
+
   private static final int DELAY_FACTOR = 3;
 
   /** One sample varies more than a sustained delay, above all when every machine is overloaded. */
@@ -235,6 +238,18 @@ final class LeadershipPolicy {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns whether {@code follower} nominates a successor without the leader's resignation, which
+   * would arrive late over {@code leaderLink}. A new leader is exempt, because its own load may
+   * cause the delay.
+   */
+  static boolean isLinkStalled(MemberReport follower, DelaySummary leaderLink, long termAgeNanos) {
+    return termAgeNanos >= SETTLING_DURATION.toNanos()
+        && !follower.getLoopDelayed()
+        && leaderLink.getCurrentMs()
+            >= Math.max(STALLED_LINK_MILLIS, STALL_FACTOR * getPeakMillis(follower));
   }
 
   /** Returns the shortest delay that the load of {@code member} does not explain. */

@@ -19,6 +19,25 @@ class LeadershipPolicyTest {
   private long nowNanos;
 
   @Test
+  void followerNominatesOnlyIfASettledLeadersLinkAloneIsStalled() {
+    DelaySummary stalled = DelaySummary.newBuilder().setCurrentMs(600).setPeakMs(600).build();
+    MemberReport healthy = MemberReport.getDefaultInstance();
+    long settledNanos = Duration.ofMinutes(1).toNanos();
+
+    assertThat(LeadershipPolicy.isLinkStalled(healthy, stalled, settledNanos)).isTrue();
+    assertThat(LeadershipPolicy.isLinkStalled(healthy, stalled, 0)).isFalse();
+    assertThat(
+            LeadershipPolicy.isLinkStalled(
+                healthy, stalled.toBuilder().setCurrentMs(2).build(), settledNanos))
+        .isFalse();
+    assertThat(
+            List.of(
+                healthy.toBuilder().setNetworkDelay(stalled).build(),
+                healthy.toBuilder().setLoopDelayed(true).build()))
+        .noneMatch(follower -> LeadershipPolicy.isLinkStalled(follower, stalled, settledNanos));
+  }
+
+  @Test
   void movesOnlyFromLeaderThatIsClearlySlowerThanStableFollower() {
     MemberReport leader = createMember("c0", 200).build();
 
