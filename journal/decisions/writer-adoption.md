@@ -45,8 +45,11 @@ The first blob id has a trap of its own. A deposed leader's next blob id can be 
 ## What failed
 
 - The simulator first missed `omit-repeated-report`. The leader must fail between two reports of one checkpoint. Delaying one report by 300 ms was not enough, because the time of the fault was not drawn uniformly, and so seldom followed a barrier.
-- Two planted faults were not caught in 900 seeds each, and were removed: raising credit before all writers have polled (`ordinary`), and starting an adopted writer (`stale-answers`). Both need a scripted scenario, and have only unit tests.
+- Two planted faults were not caught in 900 seeds each, and were removed: raising credit before all writers have polled (`ordinary`), and starting an adopted writer (`stale-answers`). `AdoptionRaces` now scripts them, and catches `raise-credit-before-all-polls`, `start-adopted-writer`, `omit-closed-writers` and `distrust-adopted-blobs`. The first two are caught by checks of the polls, and not by a wrong row.
+- A frozen worker and a slow commit did not expose `omit-closed-writers` in 200 seeds. The script now gives the aborting leader's answer itself.
 
-## Left
+## Lost allocation replies
 
-A blob whose allocation reply is lost in the failover stays open and empty until its generation ends. `OrphanBlobs` closes it if one of its nodes is drained or lost. `HandoverTimer` still waits for a gap between checkpoints.
+A writer's allocation request names the highest blob id that it has received. The new leader repeats the later blobs that its predecessor allocated, and they become standbys. Flink and embedded writers do not get them; `OrphanBlobs` closes theirs if a node is drained or lost.
+
+`HandoverTimer` keeps its wait. It saves no rollback any more, but it lets the election run between two barriers.

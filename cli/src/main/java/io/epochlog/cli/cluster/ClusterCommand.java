@@ -179,6 +179,11 @@ public final class ClusterCommand extends ClientCommand {
               required = true,
               description = "The output directory.")
           Path outputDirectory,
+      @Option(
+              names = "--add-coordinators",
+              description =
+                  "Accept further coordinators. The former ones then need 'cluster convert-coordinator'.")
+          boolean addsCoordinators,
       @Option(names = CredentialIssuer.REPLACE_OPTION, description = REPLACE_DESCRIPTION)
           boolean replacesAuthority)
       throws IOException {
@@ -187,7 +192,7 @@ public final class ClusterCommand extends ClientCommand {
     if (replacesAuthority) {
       files.replaceAuthority(nodes);
     }
-    files.writeFiles(nodes, false);
+    files.writeFiles(nodes, false, addsCoordinators);
     for (NodeDefinition node : nodes) {
       printLine(
           "Copy %s to %s, and run there: epochlog %s --config node.yaml"

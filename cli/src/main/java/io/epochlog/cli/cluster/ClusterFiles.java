@@ -51,10 +51,11 @@ record ClusterFiles(Path directory) {
     return directory.resolve("nodes").resolve(nodeId.value());
   }
 
-  void writeFiles(List<NodeDefinition> nodes, boolean isPlaintext) throws IOException {
+  void writeFiles(List<NodeDefinition> nodes, boolean isPlaintext, boolean allowsAddedCoordinators)
+      throws IOException {
     List<CoordinatorAddress> coordinators = listCoordinators(nodes);
     List<ClusterConfig> stored = readStoredConfigs();
-    checkCoordinatorsUnchanged(stored, coordinators);
+    checkCoordinatorIds(stored, coordinators, allowsAddedCoordinators);
     List<TlsFiles> credentials =
         stored.stream().flatMap(config -> Stream.ofNullable(config.tls())).toList();
     Optional<String> storedId = findClusterId(stored);
@@ -82,7 +83,7 @@ record ClusterFiles(Path directory) {
   /** Creates a new authority, and deletes the certificates that {@link #writeFiles} then issues. */
   void replaceAuthority(List<NodeDefinition> nodes) throws IOException {
     List<ClusterConfig> stored = readStoredConfigs();
-    checkCoordinatorsUnchanged(stored, listCoordinators(nodes));
+    checkCoordinatorIds(stored, listCoordinators(nodes), /* allowsAddedCoordinators= */ false);
     Optional<String> clusterId = findClusterId(stored);
     if (clusterId.isEmpty()) {
       return;
@@ -141,16 +142,19 @@ record ClusterFiles(Path directory) {
   }
 
   /** Two nodes with different member lists could each form a majority. */
-  private void checkCoordinatorsUnchanged(
-      List<ClusterConfig> stored, List<CoordinatorAddress> coordinators) {
+  private void checkCoordinatorIds(
+      List<ClusterConfig> stored,
+      List<CoordinatorAddress> coordinators,
+      boolean allowsAddedCoordinators) {
     if (stored.isEmpty()) {
       return;
     }
     List<NodeId> storedIds = listIds(stored.getFirst().coordinators());
-    if (!storedIds.equals(listIds(coordinators))) {
+    List<NodeId> newIds = listIds(coordinators);
+    if (allowsAddedCoordinators ? !newIds.containsAll(storedIds) : !newIds.equals(storedIds)) {
       throw new CommandException(
-          "the cluster in %s has the coordinators %s, which cannot be changed to %s; keep them, or use another directory for a new cluster"
-              .formatted(directory, storedIds, listIds(coordinators)));
+          "the cluster in %s has the coordinators %s, which cannot be changed to %s; keep them, or use another directory for a new cluster. A deployment gets further ones with 'cluster configure --add-coordinators' (docs/runbook.md)"
+              .formatted(directory, storedIds, newIds));
     }
   }
 

@@ -59,7 +59,8 @@ public final class LocalCluster implements AutoCloseable {
       cluster.replaceAuthority(definitions);
     }
     // A node that cannot get a certificate must not enter the layout.
-    cluster.files.writeFiles(definitions, layout.isPlaintext());
+    cluster.files.writeFiles(
+        definitions, layout.isPlaintext(), /* allowsAddedCoordinators= */ false);
     layout.writeFile(realDirectory.resolve(LAYOUT_FILE_NAME));
     if (!options.isDetached()) {
       Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);

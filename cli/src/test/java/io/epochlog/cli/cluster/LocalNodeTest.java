@@ -28,7 +28,7 @@ class LocalNodeTest {
     List<NodeDefinition> nodes =
         new LocalLayout(basePort, false, List.of(Role.COORDINATOR, Role.BLOB))
             .defineNodes(files.directory());
-    files.writeFiles(nodes, false);
+    files.writeFiles(nodes, false, false);
     definition = nodes.getLast();
     node = new LocalNode(definition, files, new LocalClusterOptions().setDetached(true));
     pidFile = files.directory().resolve("blob-0/pid");
