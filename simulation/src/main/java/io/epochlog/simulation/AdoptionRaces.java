@@ -192,7 +192,7 @@ final class AdoptionRaces implements Observer {
                   + generation);
         };
     world.getCluster().runUntil(assigned::get, Duration.ofSeconds(15));
-    load.accept(Duration.ofMillis(1000));
+    load.accept(Duration.ofSeconds(1));
     require(
         job.getLog().getWriters().getGeneration().value() > generation,
         "ClosedWritersEndTheirGeneration: no new generation 1 s after the heartbeat of "
