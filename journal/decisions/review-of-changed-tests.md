@@ -71,6 +71,6 @@ A third, in which a failover cancels a pending `--trust-target`, was not caught 
 ## Not yet reviewed
 
 - Changes after `0c06de09`.
-- `ChainedEngine` uses the library's key mapping, because a sharded keyed sink refuses any other. Several chains can now share a vnode, so the checker requires a fixed vnode for each chain, and no longer the vnode with its number.
+- `ChainedEngine` had switched to the library's key mapping, because a sharded keyed sink refuses any other. That weakened the test: the checker accepted any fixed vnode for a chain, and no run chose its own vnodes. `HistoryChecker` now receives the expected mapping and checks each row's vnode. The engine uses the library's mapping only with `SHARDED_INCREMENT`, and `SeveralSinksIT` has a second run with the same seed, caller-chosen vnodes and all other sinks.
 - `admitsOneOfConcurrentClustersWithTheSameInput` retries a retryable failure.
 - `SinkTaskMoveTest` ignores the assignment id, which differs between terms.

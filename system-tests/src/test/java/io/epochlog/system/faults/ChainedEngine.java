@@ -50,6 +50,7 @@ final class ChainedEngine implements RecordedSource {
 
   private final ClusterConfig cluster;
   private final Duration checkpointInterval;
+  private final boolean usesLibraryMapping;
   private final ChainedInput input;
   private final RandomGenerator random = new SplittableRandom(1);
   private final Deque<Task> openTasks = new ArrayDeque<>();
@@ -57,9 +58,14 @@ final class ChainedEngine implements RecordedSource {
   private Future<?> running = completedFuture(null);
   private @Nullable Checkpoint stored;
 
-  ChainedEngine(ClusterConfig cluster, long rowsPerSecond, Duration checkpointInterval) {
+  ChainedEngine(
+      ClusterConfig cluster,
+      long rowsPerSecond,
+      Duration checkpointInterval,
+      boolean usesLibraryMapping) {
     this.cluster = cluster;
     this.checkpointInterval = checkpointInterval;
+    this.usesLibraryMapping = usesLibraryMapping;
     this.input = new ChainedInput(RecordedJob.VNODE_COUNT, rowsPerSecond);
   }
 
@@ -161,12 +167,15 @@ final class ChainedEngine implements RecordedSource {
     }
   }
 
-  /** Uses the library's key mapping, which a sharded keyed sink requires. */
-  private static void writeRows(RowBatch rows, List<Task> tasks, VnodeMapper mapper)
+  /** Writes each chain to the vnode with its number, unless {@code usesLibraryMapping} is true. */
+  private void writeRows(RowBatch rows, List<Task> tasks, VnodeMapper mapper)
       throws InterruptedException {
     for (int index = 0; index < rows.getRowCount(); index++) {
       int row = index;
-      int vnode = mapper.computeVnode(key -> key.setLong(0, rows.getColumn(0).getLong(row)));
+      int vnode =
+          usesLibraryMapping
+              ? mapper.computeVnode(key -> key.setLong(0, rows.getColumn(0).getLong(row)))
+              : rows.getVnode(row);
       Task owner =
           tasks.stream().filter(task -> task.vnodes().contains(vnode)).findFirst().orElseThrow();
       owner

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a history and the sink's final rows against the promises in docs/guarantees.md. */
@@ -31,17 +32,18 @@ final class HistoryChecker {
   private final Map<Promise, String> violations = new EnumMap<>(Promise.class);
   private final Map<Integer, SinkRow> lastRowsByVnode = new HashMap<>();
   private final Map<Integer, SinkRow> lastRowsBySplit = new HashMap<>();
-  private final boolean splitIsVnode;
+  private final @Nullable IntUnaryOperator expectedVnodeMapping;
 
   /**
    * Creates a checker for one sink.
    *
    * @param checkpointRowCounts the row count of each epoch in the job's final checkpoint history
-   * @param splitIsVnode whether the source writes each split to the vnode with its number
+   * @param expectedVnodeMapping the vnode of each split, or null if any fixed vnode is valid
    */
-  HistoryChecker(Map<Long, Long> checkpointRowCounts, boolean splitIsVnode) {
+  HistoryChecker(
+      Map<Long, Long> checkpointRowCounts, @Nullable IntUnaryOperator expectedVnodeMapping) {
     this.checkpointRowCounts = checkpointRowCounts;
-    this.splitIsVnode = splitIsVnode;
+    this.expectedVnodeMapping = expectedVnodeMapping;
   }
 
   /** Takes the rows of each vnode in the order of insertion. */
@@ -105,7 +107,8 @@ final class HistoryChecker {
   private void checkChain(SinkRow row, @Nullable SinkRow previous) {
     if (row.splitIndex() != (previous == null ? 0 : previous.splitIndex() + 1)
         || (previous != null && row.vnode() != previous.vnode())
-        || (splitIsVnode && row.vnode() != row.split())) {
+        || (expectedVnodeMapping != null
+            && row.vnode() != expectedVnodeMapping.applyAsInt(row.split()))) {
       addViolation(Promise.EXACTLY_ONCE_IN_ORDER, "%s follows %s in its split", row, previous);
     }
     long previousDigest = previous == null ? 0 : previous.digest();

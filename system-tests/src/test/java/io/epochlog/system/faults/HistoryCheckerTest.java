@@ -138,8 +138,16 @@ class HistoryCheckerTest {
     assertThat(findViolations()).containsExactly(Promise.DELETION_AFTER_COMMIT);
   }
 
+  @Test
+  void detectsAChainInAnUnexpectedVnode() {
+    HistoryChecker checker = new HistoryChecker(checkpoints, split -> split + 1);
+    rows.forEach(checker::checkRow);
+
+    assertThat(checker.checkHistory(history)).containsOnlyKeys(Promise.EXACTLY_ONCE_IN_ORDER);
+  }
+
   private Set<Promise> findViolations() {
-    HistoryChecker checker = new HistoryChecker(checkpoints, /* splitIsVnode= */ true);
+    HistoryChecker checker = new HistoryChecker(checkpoints, split -> split);
     rows.forEach(checker::checkRow);
     return checker.checkHistory(history).keySet();
   }

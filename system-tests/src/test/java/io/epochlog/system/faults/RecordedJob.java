@@ -147,7 +147,9 @@ final class RecordedJob implements AutoCloseable {
             .collect(Collectors.toMap(CheckpointRecord::getEpoch, CheckpointRecord::getRowCount));
     for (SinkHistory history : histories) {
       history.checkPromises(
-          new HistoryChecker(checkpointRowCounts, workload.getSource().choosesVnodes()), directory);
+          new HistoryChecker(
+              checkpointRowCounts, workload.getSource().createVnodeMapping(workload)),
+          directory);
     }
     printEvent(
         "checked %s rows in %s generations".formatted(last.getSavedRows(), last.getGeneration()));

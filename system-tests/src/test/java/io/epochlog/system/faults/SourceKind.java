@@ -1,7 +1,13 @@
 package io.epochlog.system.faults;
 
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.config.ClusterConfig;
 import java.nio.file.Path;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The way in which the rows of a recorded job reach the log. */
 enum SourceKind {
@@ -27,12 +33,32 @@ enum SourceKind {
           new ChainedEngine(
               ClusterConfig.readFile(clientConfigFile.resolveSibling("writer.yaml")),
               rowsPerSecond,
-              workload.getCheckpointInterval());
+              workload.getCheckpointInterval(),
+              workload.requiresLibraryMapping());
     };
   }
 
-  /** Returns whether each chain is written to the vnode with its number. */
-  boolean choosesVnodes() {
-    return this == CHAINED;
+  /** Returns the expected vnode of each chain, or null if the connector assigns the vnodes. */
+  @Nullable IntUnaryOperator createVnodeMapping(Workload workload) {
+    return switch (this) {
+      case CHAINED -> IntUnaryOperator.identity();
+      case FILE, KAFKA -> null;
+      case EXTERNAL ->
+          workload.requiresLibraryMapping() ? createLibraryMapping() : IntUnaryOperator.identity();
+    };
+  }
+
+  private static IntUnaryOperator createLibraryMapping() {
+    int[] vnodesBySplit =
+        IntStream.range(0, RecordedJob.VNODE_COUNT).map(SourceKind::computeHashedVnode).toArray();
+    return split -> vnodesBySplit[split];
+  }
+
+  private static int computeHashedVnode(int split) {
+    RowBatch rows = new RowBatch(ChainedSourceFactory.SCHEMA);
+    rows.beginRow()
+        .setLong(0, split)
+        .endRow(Operation.INSERT, new VnodeRange(0, RecordedJob.VNODE_COUNT));
+    return rows.getVnode(0);
   }
 }

@@ -59,6 +59,11 @@ final class Workload {
     return source;
   }
 
+  /** Returns whether a sharded keyed sink restricts an embedded writer to the library's mapping. */
+  boolean requiresLibraryMapping() {
+    return addedSinks.contains(SinkKind.SHARDED_INCREMENT);
+  }
+
   List<SinkKind> getAddedSinks() {
     return addedSinks;
   }
