@@ -19,6 +19,8 @@ They were compared by reasoning, and only the last was built.
 
 Each prepare names the `_metadata` files of the run's open checkpoints. A new run tests those paths, and names the absent ones in its requests. The log refuses it while any other remains, and the error has the path to restore. A failover keeps its run id and is never refused, because Flink has chosen its state.
 
+A missing local file proves nothing if the job manager has its own directory at that path. So it counts as absent only beside an entry that no task creates: another checkpoint's `_metadata`, or an empty `taskowned` directory. Refusing every `file:` path would stop ordinary restores on NFS and on one host.
+
 An embedded application names its store. A client of the same store has just read it, so what it restores is the newest state.
 
 ## What remains

@@ -22,3 +22,9 @@ The command line refuses the source, and marks the sink in its spec. The coordin
 ## What remains
 
 Jobs of earlier releases must go on, and their rows are stored under a mapping that nobody recorded. They stay unchecked. A source that overrides the method, or returns true from `isPartitionedByKey`, is trusted to keep that contract.
+
+## A failed attempt: no exemption for the logs of earlier clients
+
+With `KeyMappings.isExempt` limited to checkpoints without a mapping, an upgraded writer must prove its mapping in an old log too. The expected failure for a sink without a check then passed. But `logOfAnEarlierClientKeepsItsOwnMappingUnderShards` and `logOfAnEarlierClientKeepsTheFlinkMappingThatItHasRecorded` failed: a correct application with its own mapping is refused at its first checkpoint after the upgrade. It has no way on, because the library's mapper would move its keys to other shards.
+
+A stricter rule also says nothing about the old rows. A new run can prove its own mapping, and that can still differ from the one that nobody recorded. Only a search of the other shards for each key would show that.

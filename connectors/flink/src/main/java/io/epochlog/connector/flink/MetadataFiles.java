@@ -1,12 +1,15 @@
 package io.epochlog.connector.flink;
 
 import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.CHECKPOINT_DIR_PREFIX;
+import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.CHECKPOINT_TASK_OWNED_STATE_DIR;
 import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStorageAccess.METADATA_FILE_NAME;
 
 import java.io.IOException;
 import java.util.Optional;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.fs.FileStatus;
+import org.apache.flink.core.fs.FileSystem;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.execution.Environment;
@@ -49,17 +52,40 @@ final class MetadataFiles {
         .map(directory -> new Path(directory, relativePath).toString());
   }
 
-  /** Returns true only if {@code location} is such a URI, and its file system has no such file. */
+  /**
+   * Returns true only if {@code location} is such a URI, and the file system that the job manager
+   * used has no such file.
+   */
   static boolean isAbsent(String location) {
     if (!location.endsWith("/" + METADATA_FILE_NAME)) {
       return false;
     }
     try {
       Path file = new Path(location);
-      return !file.getFileSystem().exists(file);
+      FileSystem fileSystem = file.getFileSystem();
+      return !fileSystem.exists(file)
+          && (fileSystem.isDistributedFS()
+              || hasJobManagerFiles(fileSystem, file.getParent().getParent()));
     } catch (IOException failure) {
       LOG.warn("Cannot check whether {} exists", location, failure);
       return false;
     }
+  }
+
+  /**
+   * Returns whether a local {@code directory} has an entry that only a job manager creates. Without
+   * one, the job manager may have another directory at that path.
+   */
+  private static boolean hasJobManagerFiles(FileSystem fileSystem, Path directory)
+      throws IOException {
+    FileStatus[] entries = fileSystem.listStatus(directory);
+    for (FileStatus entry : entries == null ? new FileStatus[0] : entries) {
+      if (entry.getPath().getName().equals(CHECKPOINT_TASK_OWNED_STATE_DIR)
+          ? entry.isDir() && fileSystem.listStatus(entry.getPath()).length == 0
+          : fileSystem.exists(new Path(entry.getPath(), METADATA_FILE_NAME))) {
+        return true;
+      }
+    }
+    return false;
   }
 }
