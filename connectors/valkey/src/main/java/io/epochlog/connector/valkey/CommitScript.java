@@ -38,13 +38,14 @@ final class CommitScript {
     this.options = options;
     KeySpace keySpace = options.keySpace();
     List<String> fieldNames = new ArrayList<>();
-    List<String> internalNames = new ArrayList<>();
+
     List<String> functionNames = new ArrayList<>();
     List<Integer> sumCounts = new ArrayList<>();
     int[] valueIndexes = options.listValueIndexes();
     for (int index : valueIndexes) {
-      (options.isInternal(index) ? internalNames : fieldNames)
-          .add(options.schema().getColumn(index).name());
+      if (!options.isInternal(index)) {
+        fieldNames.add(options.schema().getColumn(index).name());
+      }
       functionNames.add(selectFunctionName(options, index));
       options
           .aggregation()
@@ -58,7 +59,7 @@ final class CommitScript {
     keys =
         List.of(
             keySpace.formatProgressKey(claim.sinkId().toString()),
-            keySpace.formatMetadataKey("counts", String.join(",", internalNames)),
+            options.formatCountsKey(),
             statesKey,
             PositionFilter.formatMovedKey(keySpace, claim.logId()));
   }

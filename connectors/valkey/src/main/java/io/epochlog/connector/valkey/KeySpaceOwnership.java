@@ -32,11 +32,13 @@ final class KeySpaceOwnership {
   private final SinkClaim claim;
   private final OwnershipContext context;
   private final String ownField;
+  private final String countsKey;
   private final String progressKey;
 
-  KeySpaceOwnership(Jedis client, KeySpace keySpace, SinkClaim claim) {
+  KeySpaceOwnership(Jedis client, ValkeyOptions options, SinkClaim claim) {
     this.client = client;
-    this.keySpace = keySpace;
+    keySpace = options.keySpace();
+    countsKey = options.formatCountsKey();
     this.claim = claim;
     context = claim.ownershipContext().orElseThrow();
     ownField = RecordedWriter.formatField(claim.sinkId(), keySpace);
@@ -74,7 +76,7 @@ final class KeySpaceOwnership {
     own.ifPresent(others::remove);
     WriterRecord record = own.map(RecordedWriter::record).orElse(WriterRecord.getDefaultInstance());
     if (context.adoption().getReplayPermitCount() > record.getAdoption().getReplayPermitCount()) {
-      return tryStoreRecord(OwnershipChecks.fetchJob(claim), List.of());
+      return tryStoreRecord(OwnershipChecks.fetchJob(claim), List.of(), /* dropsCounts= */ false);
     }
     if (client.hexists(progressKey, FENCED_FIELD)) {
       throw OwnershipChecks.createStop(
@@ -116,7 +118,8 @@ final class KeySpaceOwnership {
         return false;
       }
     }
-    return tryStoreRecord(job, displaced);
+    return tryStoreRecord(
+        job, displaced, own.isEmpty() && others.isEmpty() && !displaced.isEmpty());
   }
 
   /** Fences an ended sink first, whose readers may still be running. */
@@ -205,7 +208,8 @@ final class KeySpaceOwnership {
     }
   }
 
-  private boolean tryStoreRecord(JobRecord job, List<RecordedWriter> displaced) {
+  private boolean tryStoreRecord(
+      JobRecord job, List<RecordedWriter> displaced, boolean dropsCounts) {
     String sinkId = claim.sinkId().toString();
     WriterRecord record =
         WriterRecord.newBuilder()
@@ -232,6 +236,9 @@ final class KeySpaceOwnership {
         transaction.hset(other.getProgressKey(), FENCED_FIELD, "");
         transaction.hdel(RecordedWriter.RECORDS_KEY, other.field());
         transaction.hdel(RecordedWriter.INPUTS_KEY, other.field());
+      }
+      if (dropsCounts) {
+        transaction.unlink(countsKey);
       }
       transaction.hdel(progressKey, FENCED_FIELD);
       transaction.hset(

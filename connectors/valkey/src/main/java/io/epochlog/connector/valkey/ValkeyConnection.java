@@ -95,7 +95,7 @@ final class ValkeyConnection implements SinkConnection {
         client -> {
           ServerChecks.identifyPrimary(client, options.shards().get(claim.shardIndex()));
           if (claim.ownershipContext().isPresent()) {
-            new KeySpaceOwnership(client, options.keySpace(), claim).acquireKeySpace(initial);
+            new KeySpaceOwnership(client, options, claim).acquireKeySpace(initial);
           }
           for (List<VnodeProgress> part : Lists.partition(initial, SCRIPT_ITEM_COUNT)) {
             List<String> arguments =

@@ -7,9 +7,11 @@ import io.epochlog.client.connector.SecretVariable;
 import io.epochlog.connector.sql.KeyOrderOptions;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -65,6 +67,16 @@ record ValkeyOptions(
 
   boolean isInternal(int columnIndex) {
     return aggregation.isPresent() && aggregation.get().columns().get(columnIndex).isInternal();
+  }
+
+  /** Returns the name of the hash that holds each group's internal counts. */
+  String formatCountsKey() {
+    return keySpace.formatMetadataKey(
+        "counts",
+        Arrays.stream(listValueIndexes())
+            .filter(this::isInternal)
+            .mapToObj(index -> schema.getColumn(index).name())
+            .collect(Collectors.joining(",")));
   }
 
   private void validateOptions() {

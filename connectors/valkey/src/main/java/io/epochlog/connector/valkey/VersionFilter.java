@@ -18,6 +18,7 @@ import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -128,13 +129,16 @@ record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyO
   private KeyHistory adoptHistory(ByteString encoded, byte @Nullable [] visibleVersion)
       throws SQLException, SinkException {
     KeyOrderOptions keyOrder = options.keyOrder();
-    if (visibleVersion == null && !keyOrder.forgetsDeletedKeys()) {
-      return new KeyHistory(
-          ByteString.copyFrom(
-              new KeyHistory(encoded, keyOrder, /* isOtherJob= */ true).encodeDeletedVersion()),
-          keyOrder);
-    }
     KeyHistory history = new KeyHistory(ByteString.EMPTY, keyOrder);
+    if (visibleVersion == null && !keyOrder.forgetsDeletedKeys()) {
+      byte[] deleted =
+          new KeyHistory(encoded, keyOrder, /* isOtherJob= */ true).encodeDeletedVersion();
+      if (keyOrder.deletedKeys().isEmpty() && !Arrays.equals(deleted, history.encodeChanges())) {
+        throw createRejection(
+            "has a version at which another job deleted a row's key; set deleted_keys with job update, to keep if such deletes still apply, and otherwise to forget");
+      }
+      return new KeyHistory(ByteString.copyFrom(deleted), keyOrder);
+    }
     if (visibleVersion != null) {
       history.addChange(
           new KeyChange(

@@ -49,7 +49,8 @@ for offset = 2, #changes, column_count + 2 do
     local stored = redis.pcall('HMGET', key, unpack(field_names))
     if stored.err then
       return redis.error_reply('REJECTED cannot read a key with the prefix ' .. key_prefix
-        .. ' as a hash: ' .. stored.err)
+        .. ' as a hash: ' .. stored.err
+        .. '. SCAN with MATCH and TYPE finds a key of another type; delete or rename it')
     end
     row = {unpack(stored)}
     if column_count > field_count then

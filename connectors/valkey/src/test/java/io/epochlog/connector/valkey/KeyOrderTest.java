@@ -144,6 +144,22 @@ class KeyOrderTest extends ValkeyFixture {
     assertThat(openClient().exists("card:a")).isFalse();
   }
 
+  @Test
+  void stopsAtDeletedKeyOfPreviousJobUntilTheOptionIsSet() throws Exception {
+    openCheckingDriver(createVersionedOptions())
+        .addChange(Operation.DELETE, 0, "a", 5, null)
+        .commitRows();
+    FakeCatalog.FakeJob next =
+        new FakeCatalog().submitJob(SCHEMA, "next").addSink(createVersionedOptions());
+    assertFailure(
+        REJECTED,
+        "deleted_keys",
+        claimVnodes(next.createDriver(0)).addRow(0, "a", 1, "x")::commitRows);
+    next.updateSink(createVersionedOptions().withOption("deleted_keys", "forget"));
+    claimVnodes(next.createDriver(0)).addRow(0, "a", 1, "x").commitRows();
+    assertThat(openClient().hget("card:a", "v1")).isEqualTo("x");
+  }
+
   private ConnectorOptions createVersionedOptions() {
     return createUpsertOptions().withOption("version_column", "v0");
   }

@@ -4,12 +4,17 @@ import static io.epochlog.client.connector.SinkException.Kind.FENCED;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class OwnershipTest extends ValkeyFixture {
@@ -70,6 +75,26 @@ class OwnershipTest extends ValkeyFixture {
     assertThat(new KeySpace("card:", 1).overlaps(new KeySpace("card:hour:", 1))).isFalse();
     assertThat(new KeySpace("card:", 2).overlaps(new KeySpace("card:hour:", 1))).isTrue();
     assertThat(new KeySpace("card1", 1).overlaps(new KeySpace("card", 1))).isTrue();
+  }
+
+  @Test
+  void dropsInternalCountsOfDeletedGroups() throws Exception {
+    ConnectorOptions grouped =
+        createGroupedOptions(
+            QueryColumn.Aggregate.SUM, QueryColumn.Aggregate.COUNT, QueryColumn.Aggregate.COUNT);
+    QueryPlan.Builder plan = grouped.toSpec().getQuery().toBuilder();
+    plan.getColumnsBuilder(1).getSumCountsBuilder().setValueCountIndex(2).setRowCountIndex(3);
+    plan.getColumnsBuilder(2).setInternal(true);
+    plan.getColumnsBuilder(3).setInternal(true);
+    Schema schema = createSchema("int64", "int64", "int64");
+    for (Long value : Arrays.asList(5L, null)) {
+      openClient().del("card:k");
+      FakeCatalog.FakeJob job =
+          catalog.submitJob(schema, "a").addSink(grouped.withQuery(plan.build()));
+      claimVnodes(job.createDriver(0)).addRow(0, "k", value, value == null ? 0 : 1, 1).commitRows();
+      assertThat(openClient().hget("card:k", "v0")).isEqualTo(Objects.toString(value, null));
+      job.dropJob();
+    }
   }
 
   private FakeCatalog.FakeJob submitJob(FakeCatalog cluster, String splitId) {

@@ -114,6 +114,7 @@ class ServerFaultTest extends ValkeyFixture {
             "+@transaction",
             "+@connection",
             "+del",
+            "+unlink",
             "+scan",
             "+info",
             "+time");
