@@ -92,6 +92,12 @@ public final class ValkeyServer implements AutoCloseable {
    * later writes, as after a power loss.
    */
   public AutoCloseable createRestorePoint() throws IOException {
+    // The server postpones its writes to the file while an fsync is running.
+    try (Jedis client = openClient()) {
+      while (!client.info("persistence").contains("aof_buffer_length:0")) {
+        LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+      }
+    }
     try (Stream<Path> files = Files.list(logFile.resolveSibling("appendonlydir"))) {
       Path file =
           files

@@ -34,6 +34,11 @@ public record SinkClaim(
         .anyMatch(other -> other.sinkId().equals(otherId) && other.kind().isReplaced());
   }
 
+  /** Returns the predecessors in the form that plug-ins use. */
+  public List<FormerSink> formerSinks() {
+    return predecessors.stream().map(FormerSink::fromPredecessor).toList();
+  }
+
   /** Creates the claim of a sink that follows no other. */
   public SinkClaim(SinkId sinkId, Generation generation, int shardIndex, VnodeRange vnodes) {
     this(sinkId, generation, shardIndex, vnodes, List.of());

@@ -31,5 +31,10 @@ public interface SinkLifecycle {
    * Makes a shard refuse every later commit of {@code ended}, a removed sink with the options of
    * this one. The command line calls it after the removal.
    */
-  default void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {}
+  default void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {
+    fenceReaders(FormerSink.fromPredecessor(ended), shardIndex);
+  }
+
+  /** Is the same call with the signature of release 0.3.0. A sink overrides one of the two. */
+  default void fenceReaders(FormerSink ended, int shardIndex) throws SinkException {}
 }
