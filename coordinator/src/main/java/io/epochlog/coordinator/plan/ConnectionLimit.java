@@ -63,6 +63,7 @@ public final class ConnectionLimit {
    */
   public boolean updateLimit(List<TaskLoad> loads, int shardCount, int fullCount, long nowNanos) {
     if (quotasByShard.isEmpty() || loads.isEmpty()) {
+      lastSufficientNanos = nowNanos;
       lastUsedNanos = nowNanos;
       lastFitNanos = nowNanos;
       return false;

@@ -187,11 +187,7 @@ final class SinkTaskScheduler {
     SinkSpec fullSpec = sinkTaskLimit.applyLimit(sink.getSpec());
     needsPlan |=
         connectionLimit.updateLimit(
-            Lists.transform(
-                sessions,
-                session ->
-                    new ConnectionLimit.TaskLoad(
-                        session.getSinkTask().shardIndex(), session.getUtilization())),
+            listTaskLoads(sessions),
             fullSpec.getShardCount(),
             Math.ceilDiv(planner.countSinkTasks(fullSpec), fullSpec.getShardCount()),
             term.getActiveNanos());
@@ -346,6 +342,17 @@ final class SinkTaskScheduler {
         && (spec.getCoordinated()
             || planner.isClearlyWider(sessions.size(), planner.countSinkTasks(spec))
             || sessions.stream().allMatch(SinkTaskSession::isWaitingForSink));
+  }
+
+  /** Omits the idle sink tasks of a sink that has all rows, which need no connection. */
+  private List<ConnectionLimit.TaskLoad> listTaskLoads(List<SinkTaskSession> sessions) {
+    return sessions.stream()
+        .filter(session -> sink.isPaused() || session.getState() != SinkTaskState.SINK_TASK_PAUSED)
+        .map(
+            session ->
+                new ConnectionLimit.TaskLoad(
+                    session.getSinkTask().shardIndex(), session.getUtilization()))
+        .toList();
   }
 
   private void delayReplan(Duration delay) {
