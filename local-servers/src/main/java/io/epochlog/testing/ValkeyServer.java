@@ -71,6 +71,19 @@ public final class ValkeyServer implements AutoCloseable {
     process = startProcess(command, logFile);
   }
 
+  /** Replicates the present data of {@code primary}, and none of its later writes. */
+  public void copyDataFrom(ValkeyServer primary) throws IOException {
+    try (Jedis client = openClient()) {
+      client.replicaof("127.0.0.1", primary.port);
+      waitForInfo(
+          "master_link_status:up",
+          "aof_enabled:1",
+          "aof_rewrite_in_progress:0",
+          "aof_rewrite_scheduled:0");
+      client.replicaofNoOne();
+    }
+  }
+
   /** Kills {@code primary} and listens on its port, as when a failover moves an address. */
   public void replacePrimary(ValkeyServer primary) {
     primary.stopImmediately();
@@ -93,11 +106,7 @@ public final class ValkeyServer implements AutoCloseable {
    */
   public AutoCloseable createRestorePoint() throws IOException {
     // The server postpones its writes to the file while an fsync is running.
-    try (Jedis client = openClient()) {
-      while (!client.info("persistence").contains("aof_buffer_length:0")) {
-        LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
-      }
-    }
+    waitForInfo("aof_buffer_length:0");
     try (Stream<Path> files = Files.list(logFile.resolveSibling("appendonlydir"))) {
       Path file =
           files
@@ -117,6 +126,19 @@ public final class ValkeyServer implements AutoCloseable {
   @Override
   public void close() {
     stopImmediately();
+  }
+
+  private void waitForInfo(String... lines) throws IOException {
+    long startNanos = System.nanoTime();
+    try (Jedis client = openClient()) {
+      while (!client.info().lines().toList().containsAll(List.of(lines))) {
+        if (System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+          throw new IOException(
+              "INFO did not show %s within %s".formatted(List.of(lines), START_TIMEOUT));
+        }
+        LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+      }
+    }
   }
 
   /** The server's own log shows that it, and no other process, listens on the port. */

@@ -3,7 +3,6 @@ package io.epochlog.system.query;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.epochlog.cli.query.QueryPlanner;
 import io.epochlog.core.schema.Column;
@@ -20,7 +19,6 @@ import io.epochlog.testing.ValkeyServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -176,20 +174,7 @@ class ValkeyModelIT {
   private void promoteLaggingReplica(int serverIndex, Runnable writeRows) throws IOException {
     ValkeyServer primary = servers.get(serverIndex);
     servers.add(new ValkeyServer(PRODUCTS.get(serverIndex), directory.resolve("replica")));
-    try (Jedis replica = servers.getLast().openClient()) {
-      replica.replicaof("127.0.0.1", primary.getPort());
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .untilAsserted(
-              () ->
-                  assertThat(replica.info())
-                      .contains(
-                          "master_link_status:up",
-                          "aof_enabled:1",
-                          "aof_rewrite_in_progress:0",
-                          "aof_rewrite_scheduled:0"));
-      replica.replicaofNoOne();
-    }
+    servers.getLast().copyDataFrom(primary);
     writeRows.run();
     waitForSinks(Event.FAILOVER);
     servers.getLast().replacePrimary(primary);

@@ -73,7 +73,10 @@ final class KeySpaceOwnership {
     List<RecordedWriter> others = RecordedWriter.readWriters(client, keySpace);
     Optional<RecordedWriter> own =
         others.stream().filter(writer -> writer.field().equals(ownField)).findFirst();
-    own.ifPresent(others::remove);
+    if (own.isPresent()) {
+      others.remove(own.get());
+      checkShardIndex(own.get().record());
+    }
     WriterRecord record = own.map(RecordedWriter::record).orElse(WriterRecord.getDefaultInstance());
     if (context.adoption().getReplayPermitCount() > record.getAdoption().getReplayPermitCount()) {
       return tryStoreRecord(OwnershipChecks.fetchJob(claim), List.of(), /* dropsCounts= */ false);
@@ -120,6 +123,22 @@ final class KeySpaceOwnership {
     }
     return tryStoreRecord(
         job, displaced, own.isEmpty() && others.isEmpty() && !displaced.isEmpty());
+  }
+
+  /** Another shard's server lacks this shard's progress, which would look like lost writes. */
+  private void checkShardIndex(WriterRecord record) throws SinkException {
+    if (record.getShardIndex() != claim.shardIndex()
+        || record.getShardCount() != context.sink().getShardCount()) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          "the server that url lists as shard %d of %d holds shard %d of %d of this sink; list each server once, and in the original order"
+              .formatted(
+                  claim.shardIndex(),
+                  context.sink().getShardCount(),
+                  record.getShardIndex(),
+                  record.getShardCount()),
+          null);
+    }
   }
 
   /** Fences an ended sink first, whose readers may still be running. */

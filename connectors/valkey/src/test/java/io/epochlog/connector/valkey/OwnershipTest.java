@@ -97,6 +97,22 @@ class OwnershipTest extends ValkeyFixture {
     }
   }
 
+  @Test
+  void stopsWhileShardUrlsAreSwapped() throws Exception {
+    String first = server.getUrl() + "/0";
+    String second = server.getUrl() + "/1";
+    FakeCatalog.FakeJob job =
+        catalog
+            .submitJob(SCHEMA, "a")
+            .addSink(createUpsertOptions().withOption("url", first, second));
+    writeRow(job);
+    claimVnodes(job.createDriver(1));
+    job.updateSink(createUpsertOptions().withOption("url", second, first));
+    assertFailure(REJECTED, "holds shard 1 of 2", () -> writeRow(job));
+    job.updateSink(createUpsertOptions().withOption("url", first, second));
+    assertThat(writeRow(job).getCommittedRowCount()).isEqualTo(2);
+  }
+
   private FakeCatalog.FakeJob submitJob(FakeCatalog cluster, String splitId) {
     return cluster.submitJob(SCHEMA, splitId).addSink(createUpsertOptions());
   }

@@ -1,12 +1,19 @@
 package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ChangeWritingContract;
+import io.epochlog.testing.FailoverContract;
 import io.epochlog.testing.SinkContract;
+import io.epochlog.testing.SinkLifecycleContract;
+import io.epochlog.testing.TargetChecksContract;
+import io.epochlog.testing.TargetInspectionContract;
 import io.epochlog.testing.ValkeyServer;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -25,7 +32,14 @@ import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
 /** Runs the sink contract in mode upsert. */
-class ValkeySinkTest extends SinkContract {
+class ValkeySinkTest extends SinkContract
+    implements ChangeWritingContract,
+        FailoverContract,
+        SinkLifecycleContract,
+        TargetChecksContract,
+        TargetInspectionContract {
+  @TempDir Path directory;
+  @AutoClose private @Nullable ValkeyServer replica;
   @AutoClose private ValkeyServer server;
 
   String getProduct() {
@@ -33,15 +47,43 @@ class ValkeySinkTest extends SinkContract {
   }
 
   @BeforeEach
-  void startServer(@TempDir Path directory) throws IOException {
-    server = new ValkeyServer(getProduct(), directory);
+  void startServer() throws IOException {
+    server = new ValkeyServer(getProduct(), directory.resolve("primary"));
   }
 
   @Override
   protected Sink createSink(Schema schema) {
-    return new ValkeySinkFactory()
-        .createSink(
-            ValkeyFixture.createOptions(server.getUrl()).withOption("mode", "upsert"), schema);
+    return new ValkeySinkFactory().createSink(getFixtureOptions(), schema);
+  }
+
+  @Override
+  public ConnectorOptions getFixtureOptions() {
+    return ValkeyFixture.createOptions(server.getUrl()).withOption("mode", "upsert");
+  }
+
+  @Override
+  public Sink createFixtureSink() {
+    return createSink(SCHEMA);
+  }
+
+  @Override
+  public void assertIds(List<Long> ids) throws Exception {
+    assertThat(readIds()).isEqualTo(ids);
+  }
+
+  @Override
+  public void makeTargetUnsuitable() {
+    try (Jedis client = server.openClient()) {
+      client.configSet("appendonly", "no");
+    }
+  }
+
+  @Override
+  public AutoCloseable startLaggingReplica() throws IOException {
+    ValkeyServer started = new ValkeyServer(getProduct(), directory.resolve("replica"));
+    replica = started;
+    started.copyDataFrom(server);
+    return () -> started.replacePrimary(server);
   }
 
   @Override
