@@ -147,10 +147,15 @@ record ConditionPlanner(ValuePlanner values) {
     if (searchesList) {
       QueryExpression value = planComparableValue(left);
       List<QueryExpression> operands = new ArrayList<>(List.of(value));
+      // PostgreSQL gives all constants of a list one type, so beside a timestamp none drops its
+      // time.
+      ColumnType type =
+          values.getType(value).isTemporal() && literals.stream().anyMatch(Literal::isTimestamp)
+              ? ColumnType.TIMESTAMP
+              : values.getType(value);
       literals.stream()
           .filter(literal -> !literal.isNull())
-          .forEach(
-              literal -> operands.add(convertLiteral(literal, left, values.getType(value), true)));
+          .forEach(literal -> operands.add(convertLiteral(literal, left, type, true)));
       alternatives.add(createCall(Operator.IN, operands));
     }
     return alternatives.size() == 1

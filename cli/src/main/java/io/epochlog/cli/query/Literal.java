@@ -79,6 +79,10 @@ record Literal(LiteralType type, String text) {
     };
   }
 
+  boolean isTimestamp() {
+    return type == LiteralType.TIMESTAMP || type == LiteralType.TIMESTAMPTZ;
+  }
+
   boolean isNull() {
     return type == LiteralType.NULL;
   }

@@ -48,6 +48,15 @@ final class EventWriter implements AutoCloseable {
     return Files.writeString(cluster.getDirectory().resolve("job.yaml"), text).toString();
   }
 
+  /**
+   * Kills and starts a node, and waits for no checkpoint, since an external job takes none by
+   * itself.
+   */
+  static void crashNode(TestCluster cluster, String nodeId) throws IOException {
+    cluster.getCluster().getNode(nodeId).killProcess();
+    cluster.getCluster().getNode(nodeId).startProcess();
+  }
+
   void writeEpoch(List<LogRow> rows) {
     try {
       for (LogRow row : rows) {

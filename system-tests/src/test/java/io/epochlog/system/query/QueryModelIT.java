@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -72,19 +74,30 @@ class QueryModelIT {
     RandomQueries queries = new RandomQueries(random);
     for (boolean isSqlite : List.of(false, false, true)) {
       for (boolean includesKey : List.of(false, true)) {
-        addSink(isSqlite, "retractions: check", queries.createGroupedQuery(includesKey, retracts));
+        addSink(
+            isSqlite,
+            "retractions: check",
+            () -> queries.createGroupedQuery(includesKey, retracts));
       }
       addSink(
-          isSqlite, "retractions: ignore", queries.createGroupedQuery(random.nextBoolean(), false));
+          isSqlite,
+          "retractions: ignore",
+          () -> queries.createGroupedQuery(random.nextBoolean(), false));
       if (retracts) {
-        addSink(isSqlite, "mode: upsert", queries.createFilterQuery(QueryOracle.LATEST_ROWS));
+        addSink(isSqlite, "mode: upsert", () -> queries.createFilterQuery(QueryOracle.LATEST_ROWS));
       } else {
-        addSink(isSqlite, "mode: append", queries.createFilterQuery(QueryOracle.ADDED_ROWS));
+        addSink(isSqlite, "mode: append", () -> queries.createFilterQuery(QueryOracle.ADDED_ROWS));
       }
     }
   }
 
-  private void addSink(boolean isSqlite, String option, Query query) {
+  private void addSink(boolean isSqlite, String option, Supplier<Query> generator) {
+    // SQLite cannot store the NaN of the column ratio.
+    Query query =
+        Stream.generate(generator)
+            .filter(found -> !isSqlite || !found.sql().matches("SELECT (\\*|.*ratio).* FROM log.*"))
+            .findFirst()
+            .orElseThrow();
     sinks.add(
         new ModelSink(
             "view_" + sinks.size(),
@@ -97,15 +110,16 @@ class QueryModelIT {
     Path backup = event == Event.REWIND ? postgres.createBackup() : Path.of("");
     writeRows.run();
     switch (event) {
-      case KILL_WORKER -> cluster.killAndRestartNode("worker-" + random.nextInt(3));
-      case KILL_LEADER -> cluster.killAndRestartNode(cluster.getAdmin().getStatus().getLeader());
+      case KILL_WORKER -> EventWriter.crashNode(cluster, "worker-" + random.nextInt(3));
+      case KILL_LEADER ->
+          EventWriter.crashNode(cluster, cluster.getAdmin().getStatus().getLeader());
       case RESCALE ->
           cluster.runCommand(
               "job", "rescale", JOB_NAME, "--parallelism", Integer.toString(random.nextInt(1, 7)));
       case OUTAGE -> {
         postgres.stopImmediately();
         writeRows.run();
-        cluster.killAndRestartNode("worker-" + random.nextInt(3));
+        EventWriter.crashNode(cluster, "worker-" + random.nextInt(3));
         writeRows.run();
         postgres.start();
       }
@@ -182,9 +196,10 @@ class QueryModelIT {
                   getUrl(sink),
                   sink.options,
                   isUpdated ? "50ms" : "0s",
-                  isUpdated
-                      ? sink.query.sql().replace("FROM log", "from  log")
-                      : sink.query.sql()));
+                  sink.query
+                      .sql()
+                      .replace("\\", "\\\\")
+                      .replace("FROM log", isUpdated ? "from  log" : "FROM log")));
     }
     return EventWriter.writeJobFile(cluster, entries, isUpdated ? List.of("added") : List.of());
   }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.awaitility.Awaitility;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -60,7 +62,7 @@ class QueryOperationsIT {
       for (long amount : new long[] {1, 2, 500, 3}) {
         writer.writeEpoch(List.of(createRow(Operation.INSERT, "a", amount)));
         waitForDelivery();
-        cluster.killAndRestartNode("worker-0");
+        EventWriter.crashNode(cluster, "worker-0");
       }
       writer.writeEpoch(List.of(createRow(Operation.INSERT, "a", 600L)));
     }
@@ -278,7 +280,12 @@ class QueryOperationsIT {
   }
 
   private void waitForDelivery() {
-    cluster.waitForJob("all rows are delivered", job -> job.getBacklogRows() == 0);
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(Long.getLong("deliverySeconds", 120)))
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getJob().getSinksList())
+                    .allMatch(sink -> sink.getBacklogRows() == 0));
   }
 
   /** Waits until the sink has stopped after {@code rowCount} log rows, and returns its error. */

@@ -31,7 +31,7 @@ record RandomQueries(Random random) {
   /**
    * Returns a query with GROUP BY.
    *
-   * @param subtracts whether retractions count, which excludes min, max and sums of NaN
+   * @param subtracts whether retractions count, which excludes min and max
    */
   Query createGroupedQuery(boolean includesKey, boolean subtracts) {
     List<String> groups = new ArrayList<>(includesKey ? List.of("card") : List.of());
@@ -72,10 +72,9 @@ record RandomQueries(Random random) {
     String argument =
         switch (function) {
           case "count" -> random.nextBoolean() ? "*" : createValue().sql();
+          // Sinks reject a sum of NaN or infinity, which the column ratio has.
           case "sum" ->
-              findValue(
-                      value -> value.type().isNumber() && !(subtracts && value.sql.equals("ratio")))
-                  .sql;
+              findValue(value -> value.type().isNumber() && !value.sql.equals("ratio")).sql;
           case "last" -> createValue().sql();
           default ->
               findValue(
@@ -149,7 +148,8 @@ record RandomQueries(Random random) {
     }
     String text = selectOne(other.column.values());
     if (choice < 16 && type.isTemporal()) {
-      return selectOne("TIMESTAMPTZ '%s'", "'%s'::timestamptz", "DATE '%s'", "TIMESTAMP '%s'")
+      return selectOne(
+              "TIMESTAMPTZ '%s'", "'%s'::timestamptz", "DATE '%s'", "'%s'", "TIMESTAMP '%s'")
           .formatted(text.replace("Z", selectOne("Z", "", "+02", "-05:30")));
     }
     if (choice < 16 && text.matches("-?\\d[\\d.]*(e-\\d)?|true|false")) {
