@@ -92,10 +92,14 @@ class QueryModelIT {
   }
 
   private void addSink(boolean isSqlite, String option, Supplier<Query> generator) {
-    // SQLite cannot store the NaN of the column ratio.
+    // Only with GROUP BY can SQLite store the NaN of the column ratio.
     Query query =
         Stream.generate(generator)
-            .filter(found -> !isSqlite || !found.sql().matches("SELECT (\\*|.*ratio).* FROM log.*"))
+            .filter(
+                found ->
+                    !isSqlite
+                        || found.sql().contains("GROUP BY")
+                        || !found.sql().matches("SELECT (\\*|.*ratio).* FROM log.*"))
             .findFirst()
             .orElseThrow();
     sinks.add(

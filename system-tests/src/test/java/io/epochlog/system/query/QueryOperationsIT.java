@@ -8,6 +8,7 @@ import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.system.IcebergTable;
 import io.epochlog.system.TestCluster;
 import io.epochlog.system.query.QueryOracle.LogRow;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.PostgresServer;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Uses queries together with the other options and commands. */
 class QueryOperationsIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
   @RegisterExtension
   final TestCluster cluster = new TestCluster(TestCluster.createMinimalLayout(1));
 
@@ -231,10 +234,21 @@ class QueryOperationsIT {
       assertThat(queryRows("id, sum, min, last", "features"))
           .containsExactly("(0,11,1,10)", "(1,2,2,)");
 
-      topic.sendRecords(List.of(createRecord(topic, 1, 0, 20)));
-      assertThat(waitForStop("features", 1)).contains("two splits");
+      // The backfill's row of key 1 is in the other partition, and is no row of this sink.
+      topic.sendRecords(List.of(createRecord(topic, 0, 1, 20), createRecord(topic, 0, 2, 30)));
+      assertThat(waitForOutcome("features", 3).getLastError()).isEmpty();
+      topic.sendRecords(List.of(createRecord(topic, 1, 0, 40)));
+      SinkStatus afterMove = waitForOutcome("features", 4);
+      ExpectedFailure.assertFailsWith(
+          "the move of a backfilled key",
+          () ->
+              assertThat(afterMove.getLastError())
+                  .as("the move of a backfilled key")
+                  .contains("two splits"));
+      topic.sendRecords(List.of(createRecord(topic, 1, 2, 50)));
+      assertThat(waitForOutcome("features", 5).getLastError()).contains("two splits");
       topic.sendRecords(List.of(new ProducerRecord<>(topic.getName(), 0, "0", null)));
-      assertThat(waitForStop("counts", 4)).contains("tombstone");
+      assertThat(waitForStop("counts", 7)).contains("tombstone");
     }
   }
 
@@ -281,7 +295,7 @@ class QueryOperationsIT {
 
   private void waitForDelivery() {
     Awaitility.await()
-        .atMost(Duration.ofSeconds(Long.getLong("deliverySeconds", 120)))
+        .atMost(TIMEOUT)
         .untilAsserted(
             () ->
                 assertThat(cluster.getJob().getSinksList())
@@ -290,20 +304,27 @@ class QueryOperationsIT {
 
   /** Waits until the sink has stopped after {@code rowCount} log rows, and returns its error. */
   private String waitForStop(String sinkName, long rowCount) {
-    Predicate<SinkStatus> hasStopped =
-        sink ->
-            sink.getName().equals(sinkName)
-                && sink.getState().equals("stopped")
-                && sink.getCommittedRows() == rowCount;
-    return cluster
-        .waitForJob(
-            sinkName + " has stopped", job -> job.getSinksList().stream().anyMatch(hasStopped))
-        .getSinksList()
-        .stream()
-        .filter(hasStopped)
-        .findFirst()
-        .orElseThrow()
+    return waitForSink(
+            sinkName,
+            sink -> sink.getState().equals("stopped") && sink.getCommittedRows() == rowCount)
         .getLastError();
+  }
+
+  private SinkStatus waitForOutcome(String sinkName, long rowCount) {
+    return waitForSink(
+        sinkName, sink -> sink.getState().equals("stopped") || sink.getCommittedRows() == rowCount);
+  }
+
+  private SinkStatus waitForSink(String name, Predicate<SinkStatus> condition) {
+    return Awaitility.await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                cluster.getJob().getSinksList().stream()
+                    .filter(sink -> sink.getName().equals(name))
+                    .findFirst()
+                    .orElseThrow(),
+            condition);
   }
 
   private List<String> queryRows(String columns, String table) throws SQLException {

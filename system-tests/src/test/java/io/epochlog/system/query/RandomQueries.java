@@ -31,7 +31,7 @@ record RandomQueries(Random random) {
   /**
    * Returns a query with GROUP BY.
    *
-   * @param subtracts whether retractions count, which excludes min and max
+   * @param subtracts whether retractions count, which excludes min, max and sums of NaN
    */
   Query createGroupedQuery(boolean includesKey, boolean subtracts) {
     List<String> groups = new ArrayList<>(includesKey ? List.of("card") : List.of());
@@ -72,9 +72,11 @@ record RandomQueries(Random random) {
     String argument =
         switch (function) {
           case "count" -> random.nextBoolean() ? "*" : createValue().sql();
-          // Sinks reject a sum of NaN or infinity, which the column ratio has.
+
           case "sum" ->
-              findValue(value -> value.type().isNumber() && !value.sql.equals("ratio")).sql;
+              findValue(
+                      value -> value.type().isNumber() && !(subtracts && value.sql.equals("ratio")))
+                  .sql;
           case "last" -> createValue().sql();
           default ->
               findValue(

@@ -365,7 +365,7 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   private boolean isSharedWithCheckingSink(SinkTables tables) throws SQLException, SinkException {
-    return options.keepsLastRow()
+    return (options.keepsLastRow() || options.isGrouped())
         && OwnershipChecks.isRecording(claim)
         && KeyPositions.areColumnsUsedByOtherLog(session, tables, requireNonNull(ownership));
   }
