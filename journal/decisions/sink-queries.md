@@ -41,3 +41,4 @@ With 4,096 vnodes, a second's table of one vnode has so few rows that a query by
 - A NaN group made its vnode fall back to single rows. The evaluator normalizes float keys, so the tables now accept that NaN.
 - `SELECT *, amount AS cents` counted as a changed query once a column was added, because planning it again puts the new column before `cents`.
 - A column named `number` was a syntax error, which I found by using the example plug-in. JSqlParser reserves the keywords of all its dialects. Tokens in the position of a name are now marked as identifiers, and a test tries every keyword.
+- A backfill overwrites `_vnode` and `_epoch`, from which a sink with `last` checks key order. It now records its keys, so that its positions cause no stop. But the group's previous position is lost, so one move can go unnoticed. The fix would be a backfill that leaves those columns as they are.
