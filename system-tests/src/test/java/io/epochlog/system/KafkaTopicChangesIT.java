@@ -231,6 +231,8 @@ class KafkaTopicChangesIT {
           "CREATE TABLE %1$s_rows AS TABLE %1$s; CREATE TABLE %1$s_progress AS TABLE epochlog_progress"
               .formatted(name));
       topic.sendValues(0, formatRows(1));
+      // An unread row would follow the barrier, where nothing orders it before its key's move.
+      waitForJob(name, job -> job.getSavedRows() == 2 * KEY_COUNT);
       topic.addPartitions(3);
       cluster.runCommand("job", "update", writeJob(name, topic, ", partitions: 3", UPSERT));
       topic.sendValues(0, List.of(formatRow(KEY_COUNT, 2)));

@@ -29,6 +29,7 @@ public final class PartitionHistory {
   private final FieldHistory fields = new FieldHistory();
   private int formerPartitionerMask;
   private boolean isBehind;
+  private long endOffsetSum;
   private @Nullable PlacementClaim claim;
   private ByteString remainder;
 
@@ -49,6 +50,7 @@ public final class PartitionHistory {
       skipIntegers(input, FORMER_INTEGER_COUNT);
       isBehind = !input.isAtEnd() && input.readBool();
       claim = input.isAtEnd() ? null : PlacementClaim.readClaim(input);
+      endOffsetSum = input.isAtEnd() ? 0 : input.readInt64();
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -82,6 +84,7 @@ public final class PartitionHistory {
       }
       if (claim != null) {
         claim.writeClaim(output);
+        output.writeInt64NoTag(endOffsetSum);
       }
       output.flush();
     } catch (IOException e) {
@@ -114,6 +117,18 @@ public final class PartitionHistory {
 
   void setBehind(boolean behind) {
     isBehind = behind;
+  }
+
+  /**
+   * Returns the sum of the topic's high watermarks after the last saved record was fetched, and
+   * before any partition increase, or 0. It is saved only with a claim.
+   */
+  long getEndOffsetSum() {
+    return endOffsetSum;
+  }
+
+  void setEndOffsetSum(long sum) {
+    endOffsetSum = sum;
   }
 
   private static void skipIntegers(CodedInputStream input, int count) throws IOException {

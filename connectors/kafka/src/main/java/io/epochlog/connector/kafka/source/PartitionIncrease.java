@@ -7,11 +7,13 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,11 +54,13 @@ final class PartitionIncrease {
             PartitionPosition::offset));
     storeLargeColumns(unread.getLargeColumns());
     boolean hasStopped = !hasReadNewPartition();
+    boolean mayHideMove = mayHideMove();
     boolean keepsSourceCheck =
-        options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE && resolveSourceCheck(unread);
+        options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE
+            && resolveSourceCheck(unread, mayHideMove);
     // Under the source's check, an unread record that precedes the increase stops its partition.
     // Otherwise a saved record may have overtaken it, which a barrier would hide from the sinks.
-    boolean isOrdered = hasStopped && (keepsSourceCheck || !wasBehind());
+    boolean isOrdered = hasStopped && (keepsSourceCheck || !(wasBehind() || mayHideMove));
     if (hasStopped && !isOrdered) {
       NOTICES.info(
           "The job had not read topic {} to its end when it gained partitions, so the order of moved keys is unknown. A sink that needs key order stops at the first.",
@@ -74,7 +78,7 @@ final class PartitionIncrease {
    * Leaves the check to the sinks unless the unread records follow the new count. Returns whether
    * the source keeps it.
    */
-  private boolean resolveSourceCheck(PlacementSample unread) {
+  private boolean resolveSourceCheck(PlacementSample unread, boolean mayHideMove) {
     boolean isRequested = requestedCheck == KafkaOptions.KeyOrderCheck.SOURCE;
     Optional<String> mismatch = unread.findMismatch();
     if (mismatch.isPresent() && (isRequested || wasBehind())) {
@@ -83,6 +87,13 @@ final class PartitionIncrease {
           "%s is unread, and is not in the partition that its key has among %d; set key_order_check: sink in the source, and if a producer has moved keys before the partition increase, reload those keys"
               .formatted(mismatch.orElseThrow(), options.getPartitionCount()));
     }
+    if (mayHideMove) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          "the job had not read topic %s to its end when it gained partitions, and an unread record may be older than its key's saved row from another partition; set key_order_check: sink in the source, and reload the keys that job update then prints"
+              .formatted(options.topic()));
+    }
+
     // A single partition has shown nothing about the producers' partitioner.
     boolean isKnown = isRequested || stored.getPartitionCount() > 1 || unread.isConclusive();
     if (mismatch.isEmpty() && isKnown) {
@@ -99,6 +110,30 @@ final class PartitionIncrease {
             split ->
                 Integer.parseInt(split.id()) >= stored.getPartitionCount()
                     && stored.state().getPosition(split).offset() > 0);
+  }
+
+  /**
+   * Returns whether an unread record may be older than its key's saved row from another partition.
+   * The high watermarks that followed the newest saved record are at or above every saved offset,
+   * so equal sums show that all older records are saved.
+   */
+  private boolean mayHideMove() throws IOException {
+    long savedSum =
+        stored.state().getPositions(current.splits(), stored.getPartitionCount()).stream()
+            .mapToLong(PartitionPosition::offset)
+            .sum();
+    if (current.splits().stream()
+        .allMatch(split -> new PartitionHistory(split.offset()).getEndOffsetSum() <= savedSum)) {
+      return false;
+    }
+    if (stored.keyOrderCheck() != KafkaOptions.KeyOrderCheck.SOURCE
+        || PlacementClaim.intersectRules(stored, current.splits()).isEmpty()) {
+      return true;
+    }
+
+    AtomicBoolean hasMisplacedKey = new AtomicBoolean();
+    MisplacedKeys.scanKeys(current, options, _ -> hasMisplacedKey.set(true));
+    return hasMisplacedKey.get();
   }
 
   private boolean wasBehind() {

@@ -279,6 +279,12 @@ final class PartitionReader {
 
   /** Records for {@link PartitionIncrease} whether another split may have overtaken a record. */
   private void updateBehind() {
+    long endOffsetSum = queue == null ? 0 : queue.getEndOffsetSum();
+    if (endOffsetSum > 0 && endOffsetSum != history.getEndOffsetSum()) {
+      history.setEndOffsetSum(endOffsetSum);
+      encodedOffset = null;
+    }
+
     long highWatermark = queue == null ? -1 : queue.getConfirmedHighWatermark();
     // A partition that has passed no record cannot have overtaken one.
     boolean isUnguarded =

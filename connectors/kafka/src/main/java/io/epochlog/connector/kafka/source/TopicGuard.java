@@ -86,6 +86,16 @@ public record TopicGuard(
     return needsKeyOrder() && !endsBeforeIncrease();
   }
 
+  /**
+   * Returns whether a partition increase must know if the job had read every partition to its end.
+   * A sharded sink refuses that increase, so its large jobs are spared the requests.
+   */
+  public boolean needsEndOffsets() {
+    return limitsPartitions()
+        && options.getPartitionCount() > 1
+        && !requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY);
+  }
+
   /** Returns whether the splits end at an order barrier, after which the job continues. */
   boolean endsAtBarrier() {
     TopicState state = options.state();

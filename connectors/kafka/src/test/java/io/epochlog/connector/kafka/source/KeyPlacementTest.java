@@ -18,7 +18,6 @@ import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
@@ -297,8 +296,22 @@ class KeyPlacementTest {
 
     boolean hasBarrier = job.updateJob(setup.setOption("partitions", "6")).orderBarrier();
 
-    ExpectedFailure.assertFailsWith(
-        "barrier", () -> assertThat(hasBarrier).as("barrier").isFalse());
+    assertThat(hasBarrier).isFalse();
+  }
+
+  /** The older record is misplaced among 4 partitions, but passes the source's check among 6. */
+  @Test
+  void refusesTheSourceCheckIfAnOvertakenRecordMatchesTheNewCount() throws Exception {
+    setup.setOption("key_order_check", "source");
+    SourceJob job = submitJob(KEY_ORDER);
+    topic.sendValues(0, List.of(formatRow(6, 1)));
+    topic.sendValues(2, List.of(formatRow(6, 2)));
+    job.resumeSplit(2).pollRows(1);
+    topic.addPartitions(6);
+
+    assertThatThrownBy(() -> job.updateJob(setup.setOption("partitions", "6")))
+        .hasMessageContaining("key_order_check: sink");
+    assertThat(job.updateJob(setup.setOption("key_order_check", "sink")).orderBarrier()).isFalse();
   }
 
   @Test

@@ -21,6 +21,7 @@ public final class ChunkQueue {
   private @Nullable SplitError error;
   private boolean wasThrottled;
   private volatile long confirmedHighWatermark = -1;
+  private volatile long endOffsetSum;
 
   ChunkQueue(TopicPartition partition, PartitionPosition start, Runnable inputListener) {
     this.partition = partition;
@@ -55,6 +56,15 @@ public final class ChunkQueue {
 
   void setConfirmedHighWatermark(long offset) {
     confirmedHighWatermark = offset;
+  }
+
+  /** Returns the sum of the topic's high watermarks after the last queued records, or 0. */
+  public long getEndOffsetSum() {
+    return endOffsetSum;
+  }
+
+  void setEndOffsetSum(long sum) {
+    endOffsetSum = sum;
   }
 
   void announceInput() {

@@ -72,6 +72,10 @@ final class FetchSession implements AutoCloseable {
   private final BrokerClient client;
   private final Metadata metadata;
   private final MetadataCheck metadataCheck;
+  private final EndOffsetProbe endOffsetProbe;
+
+  /** For each unchecked response, the end offsets that the metadata must be newer than. */
+  private final Map<Node, EndOffsetProbe.Result> probeResults = new HashMap<>();
 
   /** A broker fills a response in request order, so the partitions served last are at the end. */
   private final SequencedMap<ChunkQueue, PartitionCursor> cursors = new LinkedHashMap<>();
@@ -83,6 +87,10 @@ final class FetchSession implements AutoCloseable {
   private @Nullable CleanupConfig cleanup;
   private long configDueNanos = System.nanoTime();
   private long clusterTimeDueNanos = System.nanoTime();
+
+  /** When a probe last lacked an end offset. A later probe replaces its result. */
+  private long unknownEndNanos = System.nanoTime();
+
   private int checkedMetadataVersion = -1;
   private int partitionCount;
   private int leaderCount = 1;
@@ -98,6 +106,7 @@ final class FetchSession implements AutoCloseable {
     client = new BrokerClient(config, options.topic(), pool, fetcher.getClock());
     metadata = client.getMetadata();
     metadataCheck = new MetadataCheck(guard, client);
+    endOffsetProbe = new EndOffsetProbe(options, client);
   }
 
   void fetchUntilUnused() throws IOException {
@@ -434,16 +443,53 @@ final class FetchSession implements AutoCloseable {
     cursor.scheduleRetry();
   }
 
+  /** Returns whether {@code records}, and end offsets read after them, precede any increase. */
+  private boolean confirmResponse(Node node, FetchedRecords records) {
+    long receivedNanos = records.getReceivedNanos();
+    EndOffsetProbe.Result ends =
+        guard.needsEndOffsets()
+            ? probeResults.computeIfAbsent(
+                node, _ -> endOffsetProbe.pollResult(receivedNanos).orElse(null))
+            : new EndOffsetProbe.Result(0, receivedNanos);
+    if (ends == null) {
+      if (System.nanoTime() - receivedNanos > MetadataCheck.LIST_INTERVAL_NANOS) {
+        // The metadata check names a silent broker at the timeout.
+        var _ = metadataCheck.checkResponse(node, receivedNanos);
+      }
+      return false;
+    }
+    if (!metadataCheck.checkResponse(node, ends.completedNanos())) {
+      return false;
+    }
+
+    probeResults.remove(node);
+    records.confirmHighWatermarks(ends.endOffsetSum());
+    cursors.keySet().stream()
+        .filter(
+            queue ->
+                queue.getEndOffsetSum() == EndOffsetProbe.UNKNOWN_OFFSET
+                    && receivedNanos - unknownEndNanos > 0)
+        .forEach(
+            queue -> {
+              queue.setEndOffsetSum(ends.endOffsetSum());
+              queue.announceInput();
+            });
+    if (ends.endOffsetSum() == EndOffsetProbe.UNKNOWN_OFFSET) {
+      unknownEndNanos = System.nanoTime();
+    }
+    return true;
+  }
+
   private void checkResponses() throws IOException {
     for (Node node : List.copyOf(uncheckedResponses.keySet())) {
       FetchedRecords records = requireNonNull(uncheckedResponses.get(node));
       if (client.isDisconnected(node) || records.isExpired(options.timeout())) {
         uncheckedResponses.remove(node);
+        probeResults.remove(node);
         records.close();
         metadataCheck.checkTimeouts(node);
-      } else if (metadataCheck.checkResponse(node, records.getReceivedNanos())) {
+      } else if (confirmResponse(node, records)) {
         uncheckedResponses.remove(node);
-        records.confirmHighWatermarks();
         checkedResponses.put(node, records);
       }
     }

@@ -40,7 +40,8 @@ final class FetchedRecords implements AutoCloseable {
   }
 
   /** Tells the readers that the records up to each high watermark precede a partition increase. */
-  void confirmHighWatermarks() {
+  void confirmHighWatermarks(long endOffsetSum) {
+    partitions.keySet().forEach(cursor -> cursor.getQueue().setEndOffsetSum(endOffsetSum));
     partitions.forEach(
         (cursor, fetched) -> cursor.getQueue().setConfirmedHighWatermark(fetched.highWatermark()));
   }

@@ -17,7 +17,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * then read Kafka's metadata log beyond all that it knew. Confined to the fetch thread.
  */
 public final class MetadataCheck {
-  private static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final TopicGuard guard;
   private final BrokerClient client;
@@ -65,6 +65,11 @@ public final class MetadataCheck {
     }
   }
 
+  /** This type of node has a second connection, on which no request waits behind a long fetch. */
+  static Node getSecondConnection(Node broker) {
+    return new GroupCoordinatorNode(broker.id(), broker.host(), broker.port());
+  }
+
   private List<Node> listBrokers(Node origin) {
     return guard.limitsPartitions()
         ? listedBrokers.getOrDefault(origin.id(), client.getMetadata().fetch().nodes())
@@ -77,8 +82,7 @@ public final class MetadataCheck {
     }
     long nowNanos = System.nanoTime();
     pendingNanos.putIfAbsent(broker.id(), nowNanos);
-    // This type of node has a second connection, on which no request waits behind a long fetch.
-    Node connection = new GroupCoordinatorNode(broker.id(), broker.host(), broker.port());
+    Node connection = getSecondConnection(broker);
     if (client.prepareNode(connection)) {
       String topic = guard.options().topic();
       client.sendRequest(
