@@ -24,7 +24,7 @@ public final class KafkaInput implements AutoCloseable {
   private static final long MAX_UNSAVED_ROW_COUNT = 10_000_000;
 
   private static final int MAX_THREAD_COUNT = 12;
-  private static final long ROWS_PER_SECOND_PER_THREAD = 100_000;
+  private static final long ROWS_PER_SECOND_PER_THREAD = 50_000;
   private static final Duration DELETION_INTERVAL = Duration.ofSeconds(2);
 
   private final Closer resources = Closer.create();
