@@ -248,20 +248,19 @@ class ValkeyModelIT {
   }
 
   private String writeJob(boolean isUpdated) throws IOException {
-    String template =
-        "{name: %1$s, key_prefix: '%1$s:', type: valkey, url: %2$s, %3$s, commit_interval: %4$s, query: \"%5$s\"}";
     List<String> entries =
         sinks.stream()
             .map(
                 sink ->
-                    template.formatted(
-                        sink.name,
-                        sink.serverIndexes.stream()
-                            .map(index -> "'" + servers.get(index).getUrl() + "'")
-                            .toList(),
-                        sink.option,
-                        isUpdated ? "50ms" : "0s",
-                        sink.query.sql().replace("\\", "\\\\")))
+                    "{name: %1$s, key_prefix: '%1$s:', type: valkey, url: %2$s, %3$s, commit_interval: %4$s, query: \"%5$s\"}"
+                        .formatted(
+                            sink.name,
+                            sink.serverIndexes.stream()
+                                .map(index -> "'" + servers.get(index).getUrl() + "'")
+                                .toList(),
+                            sink.option,
+                            isUpdated ? "50ms" : "0s",
+                            sink.query.sql().replace("\\", "\\\\")))
             .toList();
     return EventWriter.writeJobFile(cluster, entries, isUpdated ? List.of("added") : List.of());
   }
