@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -58,6 +59,17 @@ final class ConnectionLimitTest {
     PlannedSink sink = addSink("", 0, 0);
     advanceSeconds(300);
     assertThat(sink.planCount).isZero();
+  }
+
+  @Test
+  void startsNewSinksWithinTheQuota() {
+    for (int index = 0; index < 10; index++) {
+      sinks.add(new PlannedSink());
+    }
+    int connectionCount =
+        sinks.stream().mapToInt(sink -> sink.limit.applyLimit(SPEC).getMaxConnections()).sum();
+    ExpectedFailure.assertFailsWith(
+        "160", () -> assertThat(connectionCount).isLessThanOrEqualTo(58));
   }
 
   private PlannedSink addSink(String quotaId, int quota, double load) {
