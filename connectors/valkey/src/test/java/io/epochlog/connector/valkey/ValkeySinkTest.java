@@ -39,7 +39,7 @@ class ValkeySinkTest extends SinkContract
         TargetChecksContract,
         TargetInspectionContract {
   @TempDir Path directory;
-  @AutoClose private @Nullable ValkeyServer replica;
+  @AutoClose @Nullable ValkeyServer replica;
   @AutoClose private ValkeyServer server;
 
   String getProduct() {

@@ -1,0 +1,34 @@
+# The Valkey sink, and the split of the sink API
+
+No sink reached the online store from which payments are scored. Only the chosen options were built, so the others have reasons and no numbers.
+
+## The API
+
+`Sink` and `SinkConnection` had 32 methods. Opt-in interfaces, tested with `instanceof`, would have silently disabled the overrides of compiled plug-ins, which the 0.3.0 manual asks for. So the capabilities are supertypes with default methods. A `javap` comparison with that release showed that an earlier rename had removed `FormerSink`, which two documented methods use. It is back as a view of `PredecessorSink`.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where aggregates merge | In Lua, on decimal text with limbs of 14 digits | `HINCRBY` overflows, has no decimals, and fails after earlier writes. A merge in Java with compare-and-set would retry on each hot group that spans vnodes. |
+| Versions and key order | In Java, with the SQL sinks' `KeyHistory` and `KeyOrderRule`. The script compares the states that were read. | A second copy of those rules in Lua would save one round trip. |
+| Short scripts | One commit is several scripts of whole vnodes, since each vnode has its own progress. | One script for a transaction blocks readers for its whole length. |
+| Large transactions | A temporary file on the worker | Staging in the server needs its memory and a cleanup. |
+| Failover | A timeline in the progress hash rises when `run_id` or `master_replid` changes, to at least the server's time. | A plain counter repeats a value if a second restart loses the increment. A random system id is lost with an empty replica. |
+
+## Wrong guesses
+
+- "Any server can be repaired, because each holds a consistent prefix." Not another shard's server: after `sink update` swapped two URLs, the missing progress counted as lost writes, and 982 of 2,000 keys ended on both servers. The claim now compares the shard index in its writer record.
+- "Metadata can belong to the prefix." After a user had deleted the hashes, old internal counts turned a new job's null sum into 0, and old deleted versions made it skip rows. A takeover now drops the counts, and such a version stops the sink until `deleted_keys` is set.
+- "The append-only file has every acknowledged write." Under `everysec`, the server postpones the write while an fsync runs. A test that noted the file's length failed under load.
+
+## Speed
+
+One run each, at 200,000 rows/s, on eight cores of a loaded machine. Lag is the distance of the committed row count from the generator's schedule.
+
+| Shards | Keys/s in the first shard | µs a key | Its script time | Lag p50, p99 |
+|---|---|---|---|---|
+| 1 | 125,000 | 7.0 | 88% | 3.4 s, 3.7 s |
+| 2 | 90,000 | 9.3 | 83% | 143 ms, 322 ms |
+
+Both miss a freshness p99 of 150 ms. The script has not been tuned. For each key it calls `HMGET`, `acl_check_cmd` and `HSET`, and builds three tables. At a 50 ms interval it also compares and writes a progress entry for about every second key.
