@@ -1,10 +1,10 @@
 package io.epochlog.coordinator.leader;
 
+import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.read.ReaderController;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.job.JobCommands;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.feature.FeatureLevel;
@@ -72,15 +72,30 @@ record ConsumerRequests(Term term, Function<SinkTaskId, ReaderController> reader
   }
 
   private boolean isConsumer(String jobName, String sinkName) {
-    return term.getState().findJob(jobName).stream()
-        .flatMap(log -> log.getSinks().stream())
-        .anyMatch(
-            sink -> sink.getSpec().getName().equals(sinkName) && sink.getSpec().getConsumer());
+    return term.getState()
+        .findJob(jobName)
+        .flatMap(log -> findSink(log, sinkName))
+        .filter(sink -> sink.getSpec().getConsumer())
+        .isPresent();
+  }
+
+  private static Optional<SinkState> findSink(LogState log, String name) {
+    return log.getSinks().stream()
+        .filter(sink -> sink.getSpec().getName().equals(name))
+        .findFirst();
   }
 
   private DescribeConsumerResponse describeConsumer(DescribeConsumerRequest request) {
     LogState log = term.getState().getJob(request.getJobName());
-    SinkState sink = JobCommands.getSink(log, request.getSinkName());
+    SinkState sink =
+        findSink(log, request.getSinkName())
+            .orElseThrow(
+                () ->
+                    createError(
+                        ErrorCode.NOT_FOUND,
+                        "job %s has no sink named %s",
+                        request.getJobName(),
+                        request.getSinkName()));
     return DescribeConsumerResponse.newBuilder()
         .setLogId(log.getId().toString())
         .setSinkId(sink.getId().toString())
