@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import io.epochlog.coordinator.proto.BlobNodeRecord;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Closes the blobs whose allocation reply was lost. Their writer does not know them, so they would
@@ -58,7 +60,19 @@ final class OrphanBlobs {
             blob ->
                 Optional.ofNullable(term.getState().getBlobs().findBlob(blob.getBlobId())).stream())
         .filter(blob -> !blob.getClosed() && blob.getCommittedLength() == 0)
+        .filter(this::spansAllDomains)
         .toList();
+  }
+
+  /** A blob that was placed while a failure domain was down must not get rows after its return. */
+  private boolean spansAllDomains(BlobRecord blob) {
+    Map<String, BlobNodeRecord> nodes = term.getState().getBlobNodes();
+    return blob.getNodeIdsList().stream()
+            .flatMap(nodeId -> Stream.ofNullable(nodes.get(nodeId)))
+            .map(BlobNodeRecord::getFailureDomain)
+            .distinct()
+            .count()
+        >= BlobTable.REPLICA_COUNT;
   }
 
   void findOrphans(List<String> unusableNodeIds) {

@@ -21,6 +21,7 @@ import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
