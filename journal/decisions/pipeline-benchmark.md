@@ -39,3 +39,13 @@ All ran alternately on 8 reserved cores of a 32-core machine whose load average 
 | `LogWriter`, TLS | 472 to 574 | 481 to 539 | 562 to 604 |
 
 The medians differ by 1.7 to 1.9 times, against a target of 3. Both systems were still getting faster from round to round.
+
+Kafka JSON to the features ran twice at 125,000 rows a second, with 1M cards, 25 s of warm-up and 15 s measured. That is too short for the JIT compiler to settle.
+
+| | ns per row, without and with PostgreSQL | Freshness p99, ms |
+|---|---|---|
+| The query, with whole events in the log | 13,991 and 20,148; 15,767 and 22,690 | 1,526; 1,396 |
+| Release 0.3.0 with `increment`, four columns in the log | 11,656 and 18,522; 10,752 and 17,452 | 1,464; 1,665 |
+| Flink SQL | 10,329 and 17,023; 11,502 and 19,705 | 1,490; 1,503 |
+
+Two earlier rounds at 200,000 rows a second overloaded those cores. The query missed the gate in both, the release in one, and Flink's freshness p99 was 4.4 and 7.7 s.
