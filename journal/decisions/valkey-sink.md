@@ -18,6 +18,7 @@ No sink reached the online store from which payments are scored. Only the chosen
 
 ## Wrong guesses
 
+- "A change belongs to one vnode." For groups without the log's key, the worker merges the changes of several vnodes. A failure between two scripts then lost and doubled rows: 1,040 of 103,000 groups differed. The sink's combining rule now forbids that merge. The model test missed it, because none of its faults is timed to fall inside a commit.
 - "Any server can be repaired, because each holds a consistent prefix." Not another shard's server: after `sink update` swapped two URLs, the missing progress counted as lost writes, and 982 of 2,000 keys ended on both servers. The claim now compares the shard index in its writer record.
 - "Metadata can belong to the prefix." After a user had deleted the hashes, old internal counts turned a new job's null sum into 0, and old deleted versions made it skip rows. A takeover now drops the counts, and such a version stops the sink until `deleted_keys` is set.
 - "The append-only file has every acknowledged write." Under `everysec`, the server postpones the write while an fsync runs. A test that noted the file's length failed under load.

@@ -2,6 +2,7 @@ package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
@@ -64,12 +65,16 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
     return MEMORY_DEMAND;
   }
 
+  /**
+   * A commit can end between two vnodes, so each change must hold the rows of one vnode only. The
+   * rule therefore never has {@code spansVnodes}, under which the reader merges across vnodes.
+   */
   @Override
   public Optional<CombiningRule> getCombiningRule() {
     KeyOrderOptions order = options.keyOrder();
     return Optional.of(
         options.aggregation().isPresent()
-            ? options.aggregation().get()
+            ? new Aggregation(options.aggregation().get().columns(), /* spansVnodes= */ false)
             : new CombiningRule.Upsert(
                 order.hasVersion() ? OptionalInt.of(order.versionIndex()) : OptionalInt.empty()));
   }

@@ -8,8 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.epochlog.client.connector.Aggregation;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.SinkDriver;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -118,5 +122,17 @@ class MergeTest extends ValkeyFixture {
         .commitRows();
     assertThat(openClient().keys("card:*"))
         .containsExactlyInAnyOrder("card:a\\:b:c", "card:a:b\\:c", "card:a\\\\:\\\\N");
+  }
+
+  @Test
+  void letsNoChangeSpanVnodes() {
+    ConnectorOptions options = createGroupedOptions(SUM);
+    QueryPlan.Builder plan = options.toSpec().getQuery().toBuilder();
+    plan.getGroupingBuilder().setSpansVnodes(true);
+    Sink sink =
+        new ValkeySinkFactory().createSink(options.withQuery(plan.build()), createSchema("int64"));
+    assertThat(sink.getCombiningRule().orElseThrow())
+        .isInstanceOfSatisfying(
+            Aggregation.class, rule -> assertThat(rule.spansVnodes()).isFalse());
   }
 }
