@@ -57,6 +57,8 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Writers never infer a delete](decisions/no-inferred-deletes.md)
 - [Metrics, the dashboard and inspection](decisions/operations.md)
 - [Test suites that run side by side](decisions/parallel-test-suites.md)
+- [The pipeline benchmark, its peers and the full-size scripts](decisions/pipeline-benchmark.md)
+- [Planned restarts, a larger group and stalled links](decisions/planned-restarts.md)
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
@@ -78,6 +80,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Transport](decisions/transport.md)
 - [A new job is refused if neither side checks its key order](decisions/unchecked-plug-ins.md)
 - [Unspent read budget](decisions/unspent-read-budget.md)
+- [The Valkey sink, and the split of the sink API](decisions/valkey-sink.md)
 - [Tests that were weakened after a failure](decisions/weakened-tests.md)
 - [Judging workers by their work](decisions/worker-health.md)
 - [Warming up a new worker](decisions/worker-warm-up.md)
