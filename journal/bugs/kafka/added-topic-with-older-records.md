@@ -2,7 +2,7 @@
 
 **Cause.** A second topic moves the check of key order from the source to the sinks. A sink has no position for a key that was deleted earlier, or for a row in a table without `_vnode`, so an older record in the added topic won.
 
-**Fix.** The update that ends the source's check stores the saved offsets as `source_check_end_offsets`. Each update that adds a topic compares its existing keys with those below these offsets, and refuses a shared key. Storing the offsets also covers a topic that a later update adds.
+**Fix.** The update that ends the source's check stores the saved offsets as `uncompared_end_offsets`. Each update that adds a topic compares its existing keys with those below these offsets, and refuses a shared key. Storing the offsets also covers a topic that a later update adds.
 
 **Rejected by reasoning, not built.** Refusing every topic with records refuses disjoint keys too. Positions for all rows would remove the gain of the source's check.
 

@@ -38,27 +38,32 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     omitRetiredTopics().checkMetadata();
     for (KafkaOptions topic : topics) {
       if (!previous.containsKey(topic.topic())) {
-        checkAddedTopic(topic);
+        for (KafkaOptions existing : topics) {
+          if (previous.containsKey(existing.topic())) {
+            checkAddedTopic(topic, existing);
+          }
+        }
       }
     }
   }
 
-  /** Refuses records that the sinks cannot compare with rows from before their check. */
-  private void checkAddedTopic(KafkaOptions added) throws IOException {
-    KafkaOptions first = topics.getFirst();
+  /**
+   * Refuses records that the sinks cannot compare with rows from before their check or an order
+   * barrier.
+   */
+  private void checkAddedTopic(KafkaOptions added, KafkaOptions existing) throws IOException {
     if (!requirements.contains(InputRequirement.KEY_ORDER)
-        || first.state().sourceCheckEndOffsets().isEmpty()
         || added.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SINK
         || added.format().hasKeyColumnFrom(schema, "$topic")) {
       return;
     }
 
-    Optional<String> conflict = SharedKeys.findConflict(first, added, schema);
+    Optional<String> conflict = SharedKeys.findConflict(existing, added, schema);
     if (conflict.isPresent()) {
       throw new InvalidOptionException(
           "topic",
           "topic %1$s may have older records of keys that the job has saved from topic %2$s: %3$s; set start_offsets for %1$s to its end, or set key_order_check: {%1$s: sink} in the source, and reload any keys that are in both topics once the job has caught up"
-              .formatted(added.topic(), first.topic(), conflict.orElseThrow()));
+              .formatted(added.topic(), existing.topic(), conflict.orElseThrow()));
     }
   }
 

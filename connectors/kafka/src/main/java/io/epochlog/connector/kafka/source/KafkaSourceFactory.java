@@ -111,6 +111,17 @@ public final class KafkaSourceFactory implements SourceFactory {
               updates.put(topic, update);
               return update.options();
             });
+    boolean hasBarrier = updates.values().stream().anyMatch(SourceUpdate::orderBarrier);
+    if (hasBarrier) {
+      merged =
+          topics.resolveOptions(
+              merged,
+              (topic, options) ->
+                  storedTopics.names().contains(topic)
+                      ? UpdateResolver.storeUncomparedEnds(
+                          topics.selectState(current, topic), options)
+                      : options);
+    }
     List<String> splitIds = new ArrayList<>();
     updates.forEach(
         (topic, update) ->
@@ -118,7 +129,7 @@ public final class KafkaSourceFactory implements SourceFactory {
     return new SourceUpdate(
         merged,
         splitIds,
-        updates.values().stream().anyMatch(SourceUpdate::orderBarrier),
+        hasBarrier,
         updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets));
   }
 

@@ -28,7 +28,9 @@ import java.util.stream.Stream;
  *     earlier has not finished; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
- * @param sourceCheckEndOffsets where the sinks took over the source's check of key order, or empty
+ * @param uncomparedEndOffsets the offsets at the last update that ended the source's check of key
+ *     order or added an order barrier, or empty. Sinks may not compare later rows with earlier
+ *     ones.
  * @param placementGeneration rises to discard the placement claims in the offsets
  */
 public record TopicState(
@@ -40,7 +42,7 @@ public record TopicState(
     List<Long> barrierOffsets,
     List<Long> stageEndOffsets,
     List<Long> largeColumns,
-    List<Long> sourceCheckEndOffsets,
+    List<Long> uncomparedEndOffsets,
     int placementGeneration,
     TopicBaseline baseline,
     SkippedRecords skippedRecords) {
@@ -51,7 +53,7 @@ public record TopicState(
   static final String HISTORY_END_OFFSETS = "history_end_offsets";
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
   static final String LARGE_COLUMNS = "stage.large_columns";
-  static final String SOURCE_CHECK_END_OFFSETS = "source_check_end_offsets";
+  static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
 
   /** The keys that {@code job update} carries over from the stored options. */
@@ -64,7 +66,7 @@ public record TopicState(
                   START_EPOCHS,
                   HISTORY_END_OFFSETS,
                   LARGE_COLUMNS,
-                  SOURCE_CHECK_END_OFFSETS,
+                  UNCOMPARED_END_OFFSETS,
                   PLACEMENT_GENERATION,
                   KafkaOptions.KEY_ORDER_CHECK,
                   SkippedRecords.KEY,
@@ -82,7 +84,7 @@ public record TopicState(
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
-        parseResolvedNumbers(options, SOURCE_CHECK_END_OFFSETS),
+        parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
         SkippedRecords.parse(options));

@@ -43,17 +43,22 @@ final class UpdateResolver {
       return update;
     }
 
-    List<Long> offsets =
-        stored.state().getPositions(current.splits(), stored.getPartitionCount()).stream()
-            .map(PartitionPosition::offset)
-            .toList();
     return new SourceUpdate(
-        update
-            .options()
-            .withOption(TopicState.SOURCE_CHECK_END_OFFSETS, TopicState.formatNumbers(offsets)),
+        storeUncomparedEnds(current, update.options()),
         update.addedSplitIds(),
         update.orderBarrier(),
         /* dependsOnOffsets= */ true);
+  }
+
+  /** Returns {@code options} with the topic's saved offsets as its uncompared end offsets. */
+  static ConnectorOptions storeUncomparedEnds(SourceState topic, ConnectorOptions options) {
+    KafkaOptions stored = KafkaOptions.parse(topic.options());
+    int partitionCount = Math.max(stored.getPartitionCount(), topic.splits().size());
+    List<Long> offsets =
+        stored.state().getPositions(topic.splits(), partitionCount).stream()
+            .map(PartitionPosition::offset)
+            .toList();
+    return options.withOption(TopicState.UNCOMPARED_END_OFFSETS, TopicState.formatNumbers(offsets));
   }
 
   private SourceUpdate resolveChanges() throws IOException {

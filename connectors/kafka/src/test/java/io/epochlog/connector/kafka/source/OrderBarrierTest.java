@@ -17,6 +17,7 @@ import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -140,6 +141,40 @@ class OrderBarrierTest {
 
         assertThat(source.findUnprovenRequirements(Set.of(KEY_ORDER), getSplits(job)))
             .containsExactly(KEY_ORDER);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "1, true", "2, false", "2, true"})
+  void addsATopicOnlyIfItHasNoKeyFromBeforeABarrier(long addedId, boolean otherTopicGrows)
+      throws Exception {
+    try (KafkaTopic added = new KafkaTopic(cluster, 1);
+        KafkaTopic other = new KafkaTopic(cluster, 2)) {
+      added.sendValues(0, List.of(formatRow(addedId, 1)));
+      sendRow(1, 1, 2);
+      List<String> names = new ArrayList<>(List.of(topic.getName()));
+      if (otherTopicGrows) {
+        names.addFirst(other.getName());
+      }
+      setup.setOption("topic", names.toArray(String[]::new));
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        job.resumeJob().pollRows(1);
+        if (otherTopicGrows) {
+          other.addPartitions(3);
+          assertThat(job.updateJob(setup.setOption("partitions", "3")).orderBarrier()).isTrue();
+        }
+        ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
+        names.add(added.getName());
+
+        job.updateJob(setup.setOption("topic", names.toArray(String[]::new)));
+
+        if (addedId == 1) {
+          assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
+              .hasMessageContainingAll("both topics have the key", topic.getName());
+          job.updateJob(setup.setOption("key_order_check." + added.getName(), "sink"));
+        }
+        job.createSource().checkUpdatedInput(previous);
       }
     }
   }

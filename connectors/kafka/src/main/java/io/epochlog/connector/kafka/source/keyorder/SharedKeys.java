@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 
 /**
  * Compares the keys of an added topic with those that were saved under the source's check, for
- * which a sink may have no position.
+ * which a sink may have no position, or before an order barrier, across which a key may move.
  */
 public final class SharedKeys {
   /** Bounds the heap, at one hash for each row. */
@@ -28,7 +28,7 @@ public final class SharedKeys {
   public static Optional<String> findConflict(
       KafkaOptions checked, KafkaOptions added, Schema schema) throws IOException {
     List<Long> savedStarts = checked.state().startOffsets();
-    List<Long> savedEnds = checked.state().sourceCheckEndOffsets();
+    List<Long> savedEnds = getUncomparedEnds(checked.state());
     List<Long> firstOffsets =
         IntStream.range(0, savedEnds.size())
             .mapToObj(partition -> TopicState.getOrZero(savedStarts, partition))
@@ -74,6 +74,18 @@ public final class SharedKeys {
               return sharedKeys.isEmpty();
             });
     return sharedKeys.stream().findFirst().map(key -> "both topics have the key " + key);
+  }
+
+  private static List<Long> getUncomparedEnds(TopicState state) {
+    List<Long> updateEnds = state.uncomparedEndOffsets();
+    List<Long> historyEnds = state.historyEndOffsets();
+    return IntStream.range(0, Math.max(updateEnds.size(), historyEnds.size()))
+        .mapToObj(
+            partition ->
+                Math.max(
+                    TopicState.getOrZero(updateEnds, partition),
+                    TopicState.getOrZero(historyEnds, partition)))
+        .toList();
   }
 
   /** Compaction removes a key only after its tombstone. */
