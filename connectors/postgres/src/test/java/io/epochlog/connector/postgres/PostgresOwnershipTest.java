@@ -208,6 +208,29 @@ final class PostgresOwnershipTest extends PostgresFixture {
   }
 
   @Test
+  void stopsAtAMarkedTableWhoseProgressTableWasRenamed() throws Exception {
+    server.executeSql("CREATE TABLE events (id bigint, version bigint)");
+    commitRow(submitJob(superuser, "a"), 1);
+    server.executeSql("ALTER TABLE epochlog_progress RENAME TO former_progress");
+
+    assertStops(submitJob(superuser, "a"), "the comment of a sink");
+    server.executeSql("TRUNCATE events");
+    commitRow(submitJob(superuser, "a"), 1);
+  }
+
+  @Test
+  void findsTheWritersOfADetachedPartition() throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint, version bigint) PARTITION BY RANGE (id); CREATE TABLE other PARTITION OF events DEFAULT");
+    commitRow(submitJob(superuser, "a"), 1);
+    server.executeSql("ALTER TABLE events DETACH PARTITION other");
+
+    ExpectedFailure.assertFailsWith(
+        "to raise a throwable",
+        () -> assertStops(submitJob(superuser.withOption("table", "other"), "a"), "would replay"));
+  }
+
+  @Test
   void waitsForEveryShardOnlyBeforeItsFirstRow() throws Exception {
     PostgresServer second = closeAfterTest(PostgresServer.startNew("fsync = off"));
     FakeJob job = submitJob(superuser.withOption("url", server.getUrl(), second.getUrl()), "a");

@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipChecks;
+import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.ShardCheck;
 import java.sql.Connection;
@@ -32,7 +33,8 @@ final class ForeignWriterCheck {
     job = OwnershipChecks.fetchJob(claim);
   }
 
-  void checkOtherShards(ShardReader reader, ShardCheck scope) throws SinkException {
+  void checkOtherShards(TargetLocation own, ShardCheck scope) throws SinkException {
+    ShardReader reader = own.reader();
     for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
       if (shardIndex == claim.shardIndex()) {
         continue;
@@ -41,7 +43,12 @@ final class ForeignWriterCheck {
       try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
         isRequired = true;
         if (connection != null) {
-          checkShard(TargetLocation.resolveLocation(reader, connection, options), shardIndex);
+          TargetLocation other = TargetLocation.resolveLocation(reader, connection, options);
+          checkShard(other, shardIndex);
+          if (options.mode() != WriteMode.APPEND && !own.hasProgress(claim)) {
+            requireCommonWriter(own, other);
+            requireCommonWriter(other, own);
+          }
         }
       } catch (SQLException | SinkException e) {
         if (isRequired) {
@@ -52,6 +59,28 @@ final class ForeignWriterCheck {
               e);
         }
       }
+    }
+  }
+
+  /** Stops if a job with rows in {@code written} has sent the keys of {@code shard} elsewhere. */
+  private void requireCommonWriter(TargetLocation written, TargetLocation shard)
+      throws SQLException, SinkException {
+    TableWriter previous =
+        written.hasTable(written.table())
+            ? new TableWriters(written, knownSinks).findPreviousWriter(claim).orElse(null)
+            : null;
+    if (previous != null
+        && !(shard.hasTable(shard.table())
+            && new TableWriters(shard, knownSinks)
+                .getWriters().stream()
+                    .anyMatch(
+                        writer ->
+                            writer.record().getLogId().equals(previous.record().getLogId())))) {
+      throw OwnershipChecks.createStop(
+          claim,
+          "%s has written table %s in only some of this sink's shards, so its other keys may be in a shard that this sink lacks. List that sink's shards, unless the jobs have no key in common"
+              .formatted(previous.describeSink(), written.table()),
+          SharingRules.REPLAY_OPTION);
     }
   }
 

@@ -123,8 +123,7 @@ final class TableOwnership {
     if (scope == ShardCheck.SHARD_CHECK_NONE) {
       return true;
     }
-    new ForeignWriterCheck(options, claim, fetchKnownSinks())
-        .checkOtherShards(location.reader(), scope);
+    new ForeignWriterCheck(options, claim, fetchKnownSinks()).checkOtherShards(location, scope);
     location.beginRecordTransaction();
     WriterRows.Row own = Iterables.getFirst(readOwnRows(), null);
     if (own == null
@@ -392,7 +391,22 @@ final class TableOwnership {
       throw InputCheck.createUnrecordedRowsStop(claim, location.table(), unrecorded.get());
     }
     check.requireReadableWriters(writers, !mayFindOwnRows);
+    if (!mayFindOwnRows && options.shardCount() == 1 && options.mode() != WriteMode.APPEND) {
+      requireUnshardedTable(writers);
+    }
     return displaced;
+  }
+
+  private void requireUnshardedTable(TableWriters writers) throws SQLException, SinkException {
+    TableWriter previous = writers.findPreviousWriter(claim).orElse(null);
+    if (previous != null && previous.record().getShardCount() > 1 && !adoption.getRowsMoved()) {
+      throw OwnershipChecks.createStop(
+          claim,
+          "table %s is one of the %d shards of %s, so this sink would miss the keys in the others. List all shards, or move their rows into this table"
+              .formatted(
+                  location.table(), previous.record().getShardCount(), previous.describeSink()),
+          SharingRules.ROWS_MOVED_OPTION);
+    }
   }
 
   private KeyTableTakeover.Decision decideKeyTable(

@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql;
 
 import com.google.common.base.Strings;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.sql.SQLException;
@@ -73,6 +74,23 @@ final class TableWriters {
   /** Returns the table's writers, newest first. */
   List<TableWriter> getWriters() {
     return writers;
+  }
+
+  /**
+   * Returns the newest recorded writer of another log whose rows the table may have, unless a later
+   * sink of the claim's log has accepted them. That writer was compared with the earlier ones.
+   */
+  Optional<TableWriter> findPreviousWriter(SinkClaim claim) throws SQLException {
+    for (TableWriter writer : writers) {
+      if (writer.belongsTo(claim.logId())) {
+        if (writer.record().getStartedEmpty() || !writer.getSinkId().equals(claim.sinkId())) {
+          break;
+        }
+      } else if (writer.isRecorded() && writer.mayHaveCommitted()) {
+        return location.isEmpty() ? Optional.empty() : Optional.of(writer);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns the writers of the store's other tables, newest first. */
@@ -314,6 +332,10 @@ final class TableWriters {
       return Optional.of(
           "has rows, and the progress in its database shows commits of the unrecorded sinks "
               + store.getUnknownSequenceSums().keySet());
+    }
+    if (store.getUnreadableTables().isEmpty()
+        && !identities.readMarker(location.table()).isEmpty()) {
+      return Optional.of("has rows and the comment of a sink, and no record of that sink");
     }
     return location.hasVnodeColumn() && !privilegeNote.isEmpty()
         ? Optional.of("has rows and the column _vnode, and no record of their sink" + privilegeNote)

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two clusters list the shards of one table in different orders. */
+/** Two clusters list the shards of one table in different orders, or list different shards. */
 final class SqliteShardOwnershipTest {
   @TempDir Path directory;
   private FakeJob forward;
@@ -68,6 +68,34 @@ final class SqliteShardOwnershipTest {
     assertThatThrownBy(() -> commitRow(reversed, 0)).hasMessageContaining("would replay split c");
   }
 
+  @Test
+  void stopsAKeyedSinkThatListsOnlySomeShardsOfAnotherCluster() throws Exception {
+    for (String splitId : List.of("a", "b")) {
+      FakeJob job = submitJobWithMode("upsert", splitId, "a.db", "b.db");
+      commitRow(job, 0);
+      commitRow(job, 1);
+    }
+    FakeJob partial = submitJobWithMode("upsert", "c", "a.db", "c.db");
+
+    assertThatThrownBy(() -> commitRow(partial, 1)).hasMessageContaining("only some of");
+    assertThatThrownBy(() -> commitRow(partial, 0)).hasMessageContaining("only some of");
+    partial.allowReplay();
+    commitRow(partial, 0);
+    commitRow(partial, 1);
+  }
+
+  @Test
+  void stopsAKeyedSinkWhoseOnlyTableIsAShardOfAnotherCluster() throws Exception {
+    commitRow(submitJobWithMode("upsert", "a", "a.db", "b.db"), 0);
+    FakeJob single = submitJobWithMode("upsert", "b", "a.db");
+
+    assertThatThrownBy(() -> commitRow(single, 0))
+        .hasMessageContainingAll("one of the 2 shards", "--rows-moved");
+    single.declareRowsMoved();
+    commitRow(single, 0);
+    commitRow(submitJobWithMode("upsert", "c", "a.db"), 0);
+  }
+
   @RepeatedTest(10)
   void admitsAtMostOneOfTwoConcurrentClusters() throws Exception {
     FakeJob reversed = submitJob("a", "b.db", "a.db");
@@ -96,11 +124,16 @@ final class SqliteShardOwnershipTest {
   }
 
   private FakeJob submitJob(String splitId, String... paths) {
+    return submitJobWithMode("append", splitId, paths);
+  }
+
+  private FakeJob submitJobWithMode(String mode, String splitId, String... paths) {
     return new FakeCatalog()
         .submitJob(SinkContract.SCHEMA, splitId)
         .addSink(
             ConnectorOptions.create("sqlite", directory)
                 .withOption("path", paths)
+                .withOption("mode", mode)
                 .withOption("table", "events"));
   }
 
