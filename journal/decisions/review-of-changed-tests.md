@@ -68,9 +68,24 @@ A third, in which a failover cancels a pending `--trust-target`, was not caught 
 | `CardEventJob` reads `machine.core.count`; tests get tags | Accepted. The load follows all cores, as before, and the full run excludes no tag. |
 | Node versions in fixtures, `StatusFormatTest`, and changed signatures | Equal. |
 
-## Not yet reviewed
+## From `0c06de09` to `fcb2a858`
 
-- Changes after `0c06de09`.
-- `ChainedEngine` had switched to the library's key mapping, because a sharded keyed sink refuses any other. That weakened the test: the checker accepted any fixed vnode for a chain, and no run chose its own vnodes. `HistoryChecker` now receives the expected mapping and checks each row's vnode. The engine uses the library's mapping only with `SHARDED_INCREMENT`, and `SeveralSinksIT` has a second run with the same seed, caller-chosen vnodes and all other sinks.
-- `admitsOneOfConcurrentClustersWithTheSameInput` retries a retryable failure.
-- `SinkTaskMoveTest` ignores the assignment id, which differs between terms.
+A second model review, also independent of the changes, read these. No test or planted fault was deleted or disabled. One change was needlessly weaker and is corrected. Three cover less than before, each for a reason.
+
+| Change | Verdict |
+|---|---|
+| `ChainedEngine` uses the library's key mapping, because a sharded keyed sink refuses any other | **Weaker, and corrected in `2fb57f76`.** The checker accepted any fixed vnode for a chain, and no run chose its own vnodes. `HistoryChecker` now checks each row's vnode, and `SeveralSinksIT` has a second run with the same seed and caller-chosen vnodes. |
+| `SinkSuccessionIT` drains the sink before it crashes the server | **Narrower, accepted.** A refused connection no longer proves that no commit is in flight. A new case with a closed proxy shows such a commit arriving, and asserts the refusal. |
+| The restore case of `KafkaTopicChangesIT` waits for saved rows before the partition increase (a later commit) | **Narrower, accepted.** It tests a restore across a barrier, which only a job that has caught up gets. Its assertions are the same, and `KafkaOperationsModelIT` covers a job that is behind. |
+| `SinkTaskMoveTest` ignores the assignment id | **Narrower, accepted.** The protocol defines that id for one term. All other fields are compared, and the kept task still reports. |
+| `KeySelectorIT` and `KeyMappingTest` expect other messages | Equal. The same calls are refused, and the unit test now distinguishes the two causes. |
+| `JobFileParserTest` and `ChainedSourceFactory` let the source declare its partitioning | Stricter. The job file's statement alone is now refused for a plug-in, which is asserted. |
+| `MetadataBudgetTest` lowers its limit from 2 MiB to 640 KiB | Equal. A job reserves less, so the former limit would not be reached. |
+| `admitsOneOfConcurrentClustersWithTheSameInput` retries | Stricter. It ignored every exception, and now asserts one commit and five stops. |
+| `shortensAReplicaThatExceedsItsClosedBlob`, `VerifiedCommandsIT`, `ManyJobsTest` | Stricter: an expected failure became an assertion, or cases were added. |
+| `SinksStopOnlyForALoss`, `DeletionsLeaveThreeReplicas`, `SparseJobFaults` | Stricter: an exception ends earlier, truncations are checked, and adoption races follow the former faults. |
+| Four planted faults | Equal. Only paths and context changed. |
+| The tags `slow`, `server` and `wall-clock` | Accepted. The full run excludes none. `StaleReportsIT` and `CombiningIT` keep their bounds, on reserved cores. |
+| `OwnershipModel` passes its sequences to a claim; the generator of `QueryModelIT` moves; changed signatures | Equal. |
+
+Other changes after `fcb2a858` are not reviewed.

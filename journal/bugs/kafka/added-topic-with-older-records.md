@@ -9,3 +9,5 @@
 **Cost.** The command reads the saved range again, and may pause the job. If Kafka may have removed part of that range, or the added topic has over 4,000,000 records, the operator must confirm the topic even if the keys are disjoint.
 
 **Test.** `OrderBarrierTest.addsATopicOnlyIfItHasNoKeyFromTheSourceCheck`.
+
+**Order barriers.** The first fix assumed that the sink's check covers every row from its start. But a key may move across a barrier, and a job under that check gets one after its history and at each partition increase. On a real cluster, all 50 keys with an older record in the added topic ended stale in both cases, without a stop. The comparison now also covers the history, and an update with a barrier stores the offsets of every topic. `OrderBarrierTest.addsATopicOnlyIfItHasNoKeyFromBeforeABarrier` fails without that.

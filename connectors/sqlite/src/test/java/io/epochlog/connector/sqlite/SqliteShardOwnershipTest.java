@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkContract;
@@ -94,6 +95,20 @@ final class SqliteShardOwnershipTest {
     single.declareRowsMoved();
     commitRow(single, 0);
     commitRow(submitJobWithMode("upsert", "c", "a.db"), 0);
+  }
+
+  @Test
+  void comparesTheShardListsOfClustersThatStartOnEmptyTables() throws Exception {
+    FakeJob first = submitJobWithMode("upsert", "a", "a.db", "b.db");
+    FakeJob second = submitJobWithMode("upsert", "b", "a.db", "c.db");
+    try (SinkDriver driver = first.createDriver(0)) {
+      driver.claimVnodes();
+    }
+    commitRow(first, 1);
+
+    ExpectedFailure.assertFailsWith(
+        "to raise a throwable",
+        () -> assertThatThrownBy(() -> commitRow(second, 1)).hasMessageContaining("only some of"));
   }
 
   @RepeatedTest(10)
