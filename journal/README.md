@@ -110,6 +110,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
 - [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
+- [What a 50 ms interval costs](measurements/short-intervals.md)
 
 ## bugs/administration
 
@@ -157,6 +158,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A repair could write into a node's reserve](bugs/blobs/repair-enters-reserve.md)
 - [Repair chose the same failing target for ever](bugs/blobs/repair-retries-failing-target.md)
 - [Resent appends took the space of the minimum limits](bugs/blobs/resent-appends-take-the-reserve.md)
+- [A returned orphan blob spanned two failure domains](bugs/blobs/returned-blob-in-two-domains.md)
 - [A small loss of disk space in one zone stopped a job for 10 minutes](bugs/blobs/spread-wait-stalls-job.md)
 - [A stopped shard fills a job's disk share (open)](bugs/blobs/stopped-shard-fills-share.md)
 - [An outside writer waits for ever for disk space](bugs/blobs/uncommitted-rows-fill-disks.md)
@@ -405,6 +407,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Second jobs passed the layout check and stored keys in two shards](bugs/sql/second-job-shard-layout.md)
 - [The runbook's copy of the key table failed at a second change of shards](bugs/sql/second-reshard-key-table.md)
 - [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
+- [Two jobs listed overlapping shards](bugs/sql/shard-lists-that-overlap.md)
 - [Ten sinks take all connections of a server](bugs/sql/sinks-exhaust-server-connections.md)
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
 - [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)

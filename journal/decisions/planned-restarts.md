@@ -20,6 +20,10 @@ These runs had 4 blob nodes, 2 workers and 200 rows/s. The coordinators' cores w
 
 The run without a result had no answering leader for over 5 s before its first restart, while the load average rose past 250. The runs above 1 s were not analysed, and need a repeat on an idle machine.
 
+## On a quiet machine
+
+At `68a62a28`, with one core for each coordinator and a load average of 6 to 10, the longest checkpoint of a light job was 136 and 165 ms in a rolling restart, 134 and 198 ms with new addresses, and 59 ms in both upgrades from 0.3.0. The three kinds ran side by side on separate cores. The release was not run beside them.
+
 ## A global writer restart
 
 With 400 Kafka partitions, 400 actors, 2 workers and an idle topic, a worker's restart cost 166, 260 and 202, and its kill 601 and 797. Restarting only the affected ranges was therefore not built.

@@ -1,0 +1,30 @@
+# What a 50 ms interval costs
+
+`bench --rate 1000000 --checkpoint-interval 50ms --warm-up 30s --duration 12s`, with 400 actors and the digest sink, ran three times at `9da30c67` on an idle 32-core machine. Freshness p99 was 104, 99 and 94 ms, against a target of 100. A row cost 4,188, 3,707 and 3,573 ns. Nothing has been optimized for this yet.
+
+One profile of each interval, on eight cores and without retention, gave these milliseconds of CPU time a second:
+
+| Part | 1 s | 50 ms |
+|---|---|---|
+| The digest sink's SQLite commits, of one row for each vnode | 30 | 425 |
+| Encoding | 154 | 313 |
+| Generating | 105 | 210 |
+| Decoding and hashing | 94 | 204 |
+| The writers' loop | 171 | 338 |
+| The readers' loop, of which parsing indexes takes 61 at 50 ms | 90 | 286 |
+| Coordinators | 169 | 539 |
+| Blob nodes | 430 | 633 |
+| All, with the compilers | 1,437 | 3,198 |
+
+That is 2.2 times, against a target of 1.25. Each actor's block has only about 125 rows, and a block shared by adjacent actors would cost every sink task the decoding of its neighbors' rows.
+
+## At 2M rows/s, against release 0.3.0
+
+Three alternating runs with 35 s of warm-up and 12 s measured, on the same idle machine:
+
+| | Rows per core-second | Freshness p99, ms | Longest checkpoint, ms |
+|---|---|---|---|
+| 0.3.0 | 722k, 591k, 628k | 1,199, 2,230, 1,187 | 23, 610, 23 |
+| `9da30c67` | 673k, 602k, 588k | 1,297, 2,353, 1,338 | 25, 530, 32 |
+
+Freshness was worse in every pair. On another machine, two rounds of 6 s did not reproduce that: 713k and 655k for the release, and 652k and 675k now, with a p99 of 1,154 to 1,180 ms. Without `SharedFrames` those rounds reached 791k and 787k, and without adjacent sink tasks 745k and 740k. But only changing the benchmark's own poll interval gave 760k and 739k, and the order of the variants was fixed, so the cause is not established.
