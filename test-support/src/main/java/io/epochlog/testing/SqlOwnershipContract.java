@@ -134,6 +134,15 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
   }
 
   @Test
+  void stopsAtATableWithoutLogPositionsWhoseProgressTableWasDropped() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
+    executeSql("ALTER TABLE events DROP COLUMN _vnode");
+    executeSql("DROP TABLE epochlog_progress");
+
+    assertStops(submitJob(catalog, "a")).contains("the marker of a sink");
+  }
+
+  @Test
   void followsARenamedTableIntoAnotherProgressTable() throws Exception {
     commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
     executeSql("ALTER TABLE events RENAME TO renamed");

@@ -405,6 +405,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public Set<String> listPartitionIds() {
+    return requireNonNull(guard).listPartitionIds(requireNonNull(server).identity().systemId());
+  }
+
+  @Override
   public void verifyCommit() {
     if (hasWrittenRows) {
       hazards.doublingCount().set(0);

@@ -101,10 +101,9 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
   @Override
   public Map<String, TableName> findOverlappingTables(Connection connection, TableName table)
       throws SQLException {
-    String systemId = ServerIdentity.readIdentity(connection).systemId();
-    return Statements.queryRows(
-            connection,
-            """
+    return queryTablesById(
+        connection,
+        """
             WITH RECURSIVE ancestors (id) AS (
               SELECT inhparent FROM pg_inherits WHERE inhrelid = to_regclass(?)
               UNION SELECT inhparent FROM pg_inherits JOIN ancestors ON inhrelid = id),
@@ -115,12 +114,28 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
               JOIN pg_class ON pg_class.oid = id JOIN pg_namespace ON pg_namespace.oid = relnamespace
             WHERE relispartition OR relkind = 'p'
             """,
+        table.toString(),
+        table.toString());
+  }
+
+  @Override
+  public Map<String, TableName> listAllTables(Connection connection) throws SQLException {
+    return queryTablesById(
+        connection,
+        "SELECT pg_class.oid, nspname, relname FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace WHERE relkind IN ('r', 'p')");
+  }
+
+  private static Map<String, TableName> queryTablesById(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    String systemId = ServerIdentity.readIdentity(connection).systemId();
+    return Statements.queryRows(
+            connection,
+            sql,
             row ->
                 Map.entry(
                     systemId + "/" + row.getString(1),
                     new TableName(row.getString(2), row.getString(3))),
-            table.toString(),
-            table.toString())
+            parameters)
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }

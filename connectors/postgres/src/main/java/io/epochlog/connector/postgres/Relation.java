@@ -31,7 +31,8 @@ record Relation(
     boolean hasSkippingTrigger,
     boolean hasRules,
     @Nullable String insertRule,
-    boolean hasRowSecurity) {
+    boolean hasRowSecurity,
+    long oid) {
   static final char ORDINARY_TABLE = 'r';
   static final char PARTITIONED_TABLE = 'p';
   static final char VIEW = 'v';
@@ -46,7 +47,7 @@ record Relation(
         relhasrules,
         CASE WHEN relhasrules THEN (SELECT quote_ident(rulename) FROM pg_rewrite
           WHERE ev_class = id AND ev_type = '3' AND ev_enabled IN ('O', 'A') LIMIT 1) END,
-        relrowsecurity AND row_security_active(id)
+        relrowsecurity AND row_security_active(id), id
       FROM tree, LATERAL (SELECT * FROM pg_class WHERE oid = id OFFSET 0) class
       """;
 
@@ -109,6 +110,7 @@ record Relation(
         row.getBoolean(7),
         row.getBoolean(8),
         row.getString(9),
-        row.getBoolean(10));
+        row.getBoolean(10),
+        row.getLong(11));
   }
 }

@@ -57,16 +57,19 @@ record TableComments(Connection connection) implements PublicCatalog {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  /** It changes no comment of the user, and does not wait for a vacuum or an index build. */
+  /** It adds a line to a comment of the user, and does not wait for a vacuum or an index build. */
   @Override
   public void markTable(TableName table) throws SQLException {
-    if (isOwned(table) && readComment(table).isEmpty()) {
+    if (isOwned(table) && !readComment(table).contains(MARKER_PREFIX)) {
       tryComment(
           table,
           () -> {
             lockComment(table, "NOWAIT");
-            if (readComment(table).isEmpty()) {
-              writeComment(table, MARKER_PREFIX + UUID.randomUUID());
+            String comment = readComment(table);
+            if (!comment.contains(MARKER_PREFIX)) {
+              writeComment(
+                  table,
+                  (comment.isEmpty() ? "" : comment + "\n") + MARKER_PREFIX + UUID.randomUUID());
             }
           });
     }

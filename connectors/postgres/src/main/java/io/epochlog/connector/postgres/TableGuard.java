@@ -1,6 +1,7 @@
 package io.epochlog.connector.postgres;
 
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
@@ -14,6 +15,7 @@ import java.sql.SQLTransientException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -163,6 +165,16 @@ final class TableGuard {
                 tables.target(),
                 ColumnMapping.joinNames(columns),
                 ColumnMapping.joinColumns(columns, "DEFAULT", ", ")));
+  }
+
+  /** Returns the table ids of the target's partitions, as of the last verification. */
+  Set<String> listPartitionIds(String systemId) {
+    return !hasTargetKind(Relation.PARTITIONED_TABLE)
+        ? Set.of()
+        : relations.stream()
+            .filter(relation -> relation.isTarget() && !relation.isRoot())
+            .map(relation -> systemId + "/" + relation.oid())
+            .collect(toSet());
   }
 
   boolean hasTargetKind(char kind) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests the writers of a table across pg_dump, roles and shards. Each job has its own cluster. */
@@ -139,7 +140,7 @@ final class PostgresOwnershipTest extends PostgresFixture {
 
     commitRow(submitJob(superuser, "b"), 2);
 
-    assertThat(readComment("events")).isEqualTo("it's");
+    assertThat(readComment("events")).startsWith("it's\nepochlog table ").hasLineCount(2);
     assertThat(readComment("epochlog_progress"))
         .startsWith("it's \\\nepochlog writer ")
         .hasLineCount(3);
@@ -207,27 +208,100 @@ final class PostgresOwnershipTest extends PostgresFixture {
         "to raise a throwable", () -> assertStops(submitJob(loader, "b"), "hidden"));
   }
 
-  @Test
-  void stopsAtAMarkedTableWhoseProgressTableWasRenamed() throws Exception {
-    server.executeSql("CREATE TABLE events (id bigint, version bigint)");
+  @ParameterizedTest
+  @ValueSource(strings = {"", "of the user"})
+  void stopsAtAMarkedTableWhoseProgressTableWasDropped(String comment) throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint, version bigint); COMMENT ON TABLE events IS '%s'"
+            .formatted(comment));
     commitRow(submitJob(superuser, "a"), 1);
-    server.executeSql("ALTER TABLE epochlog_progress RENAME TO former_progress");
+    server.executeSql("DROP TABLE epochlog_progress");
 
-    assertStops(submitJob(superuser, "a"), "the comment of a sink");
+    assertStops(submitJob(superuser, "a"), "the marker of a sink");
     server.executeSql("TRUNCATE events");
     commitRow(submitJob(superuser, "a"), 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE epochlog_progress RENAME TO former",
+        "CREATE TABLE former AS TABLE epochlog_progress; GRANT SELECT ON former TO loader; DROP TABLE epochlog_progress"
+      })
+  void findsTheWritersInARenamedProgressTable(String renameSql) throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint, version bigint); GRANT ALL ON events TO loader");
+    commitRow(submitJob(loader, "a"), 1);
+    server.executeSql(renameSql);
+
+    assertStops(submitJob(loader, "a"), "would replay split a");
+    commitRow(submitJob(loader, "b"), 2);
+    assertStops(submitJob(loader, "a"), "would replay split a");
+    assertIds("1", "2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      false | other   | SELECT
+      true  | other   | SELECT
+      false | renamed | ALTER TABLE other RENAME TO renamed
+      true  | renamed | ALTER TABLE other RENAME TO renamed
+      false | archive | CREATE TABLE archive (LIKE other) PARTITION BY RANGE (id); ALTER TABLE archive ATTACH PARTITION other DEFAULT
+      true  | archive | CREATE TABLE archive (LIKE other) PARTITION BY RANGE (id); ALTER TABLE archive ATTACH PARTITION other DEFAULT
+      """)
+  void findsTheWritersOfADetachedPartition(boolean isRestored, String table, String laterSql)
+      throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint, version bigint) PARTITION BY LIST (id); CREATE TABLE initial PARTITION OF events DEFAULT");
+    FakeJob first = submitJob(superuser, "a");
+    try (SinkDriver driver = first.createDriver(0)) {
+      driver.claimVnodes();
+      driver.addChange(Operation.INSERT, 0, 1L, 1L).commitRows();
+      server.executeSql("CREATE TABLE other PARTITION OF events FOR VALUES IN (2)");
+      driver.addChange(Operation.INSERT, 0, 2L, 1L).commitRows();
+    }
+    server.executeSql("ALTER TABLE events DETACH PARTITION other; " + laterSql);
+    if (isRestored) {
+      restoreDatabase(/* hasMarkers= */ true);
+    }
+    ConnectorOptions detached = superuser.withOption("table", table);
+
+    assertStops(submitJob(detached, "a"), "would replay split a");
+    first.addSplit("c");
+    commitRow(first, 3);
+    commitRow(submitJob(detached, "b"), 4);
+    assertStops(submitJob(detached, "a"), "would replay split a");
+    server.executeSql("TRUNCATE " + table);
+    commitRow(submitJob(detached, "a"), 5);
+    commitRow(first, 6);
+    assertIds("1", "3", "6");
+  }
+
   @Test
-  void findsTheWritersOfADetachedPartition() throws Exception {
+  void stopsAtATableOfAnotherOwnerWhoseProgressTableWasDropped() throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint, version bigint); GRANT ALL ON events TO loader");
+    commitRow(submitJob(loader, "a"), 1);
+    server.executeSql("DROP TABLE epochlog_progress");
+
+    ExpectedFailure.assertFailsWith(
+        "to raise a throwable", () -> assertStops(submitJob(loader, "a"), "no record"));
+  }
+
+  @Test
+  void acceptsTheInputOfADroppedPartitionInAnotherTable() throws Exception {
     server.executeSql(
         "CREATE TABLE events (id bigint, version bigint) PARTITION BY RANGE (id); CREATE TABLE other PARTITION OF events DEFAULT");
     commitRow(submitJob(superuser, "a"), 1);
-    server.executeSql("ALTER TABLE events DETACH PARTITION other");
+    server.executeSql(
+        "DROP TABLE other; CREATE TABLE other (LIKE events); INSERT INTO other VALUES (9, 9)");
 
-    ExpectedFailure.assertFailsWith(
-        "to raise a throwable",
-        () -> assertStops(submitJob(superuser.withOption("table", "other"), "a"), "would replay"));
+    commitRow(submitJob(superuser.withOption("table", "other"), "a"), 1);
+
+    assertThat(queryColumn(server, "SELECT id FROM other ORDER BY id")).containsExactly("1", "9");
   }
 
   @Test

@@ -38,6 +38,16 @@ public interface ShardReader {
     return Map.of();
   }
 
+  /** Returns every table by its id, if the store supports partitions. */
+  default Map<String, TableName> listAllTables(Connection connection) throws SQLException {
+    return Map.of();
+  }
+
+  /** Returns whether a sink has left a marker on {@code table}, which outlasts its progress. */
+  default boolean hasSinkMarker(Connection connection, TableName table) throws SQLException {
+    return getPublicCatalog(connection).readTableMarkers().containsKey(table);
+  }
+
   /** Returns the catalog of the shard of {@code connection}. */
   default PublicCatalog getPublicCatalog(Connection connection) {
     return new PublicCatalog() {};

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +166,11 @@ public interface SqlSession {
 
   /** Runs before each commit of rows, and throws if their tables have become unsuitable. */
   default void prepareCommit() throws SQLException {}
+
+  /** Returns the table ids of the target's partitions, as of the last {@link #prepareCommit}. */
+  default Set<String> listPartitionIds() {
+    return Set.of();
+  }
 
   /** Runs after each commit, and throws if the commit may not be durable. */
   default void verifyCommit() throws SQLException {}

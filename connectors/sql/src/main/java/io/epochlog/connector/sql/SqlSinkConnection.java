@@ -401,8 +401,8 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   private void commitTransaction() throws SQLException, SinkException {
-    requireNonNull(ownership).checkCommit();
     session.prepareCommit();
+    requireNonNull(ownership).checkCommit();
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     requireNonNull(connection).setAutoCommit(true);
     session.verifyCommit();

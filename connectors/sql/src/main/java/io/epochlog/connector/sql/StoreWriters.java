@@ -29,6 +29,9 @@ final class StoreWriters {
   private final List<TableName> unreadableTables = new ArrayList<>();
   private final List<TableWriter> hiddenWriters = new ArrayList<>();
 
+  /** The sinks of other clusters that are recorded in a renamed or copied progress table. */
+  private final List<TableWriter> relocatedWriters = new ArrayList<>();
+
   StoreWriters(TargetLocation location, KnownSinks knownSinks) throws SQLException {
     this.location = location;
     this.knownSinks = knownSinks;
@@ -41,6 +44,7 @@ final class StoreWriters {
         addUnreadableWriters(table);
       }
     }
+    addRelocatedWriters();
     addWritersWithoutProgress();
     writers.sort(Comparator.comparingLong(writer -> -writer.record().getOrdinal()));
   }
@@ -53,6 +57,10 @@ final class StoreWriters {
   /** Returns whether {@code record} has an id of the sink's table. */
   boolean hasTableId(WriterRecord record) {
     return !Collections.disjoint(record.getTableIdsList(), tableIds);
+  }
+
+  boolean hasTableId(String tableId) {
+    return tableIds.contains(tableId);
   }
 
   /** Returns the sequence sum of each sink in the store that no record or catalog knows. */
@@ -82,15 +90,19 @@ final class StoreWriters {
       WriterRecord record = row.record();
       boolean hasMoved = !recordedIds.add(record.getSinkId());
       Progress progress = progressById.get(record.getSinkId());
-      if (isProgressTable(record, table)) {
-        writers.add(
-            new TableWriter(
-                record,
-                /* isRecorded= */ true,
-                table,
-                progress == null ? record.getClaimed() : progress.hasCommitted(),
-                getState(record, row.isFenced()),
-                hasMoved));
+      boolean isRelocated = !isProgressTable(record, table);
+      TableWriter writer =
+          new TableWriter(
+              record,
+              /* isRecorded= */ true,
+              table,
+              isRelocated || (progress == null ? record.getClaimed() : progress.hasCommitted()),
+              getState(record, row.isFenced()),
+              hasMoved);
+      if (!isRelocated) {
+        writers.add(writer);
+      } else if (knownSinks.getState(record) == TableWriter.State.UNKNOWN) {
+        relocatedWriters.add(writer);
       }
     }
     progressById.keySet().removeAll(recordedIds);
@@ -105,6 +117,14 @@ final class StoreWriters {
         unknownSequenceSums.merge(progress.sinkId(), progress.sequenceSum(), Long::sum);
       }
     }
+  }
+
+  /** A copy of a record may be outdated, so it counts only if the original is gone. */
+  private void addRelocatedWriters() {
+    Set<SinkId> originalIds =
+        writers.stream().map(TableWriter::getSinkId).collect(Collectors.toSet());
+    relocatedWriters.removeIf(writer -> originalIds.contains(writer.getSinkId()));
+    writers.addAll(relocatedWriters);
   }
 
   private void addUnreadableWriters(ShardReader.FoundTable table) throws SQLException {

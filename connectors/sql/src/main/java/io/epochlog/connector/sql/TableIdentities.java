@@ -45,6 +45,16 @@ final class TableIdentities {
         || (isRestored(record, progressTable) && !hasMarkedTable(record));
   }
 
+  /** Returns the partitions of {@code record}, without the ids that a restore has invalidated. */
+  List<WriterRecord.Partition> listPartitions(WriterRecord record, TableName progressTable)
+      throws SQLException {
+    return !isRestored(record, progressTable)
+        ? record.getPartitionsList()
+        : record.getPartitionsList().stream()
+            .map(partition -> partition.toBuilder().clearTableId().build())
+            .toList();
+  }
+
   /** Returns an empty string if {@code table} has no marker. */
   String readMarker(TableName table) throws SQLException {
     return readMarkers().getOrDefault(table, "");

@@ -63,6 +63,7 @@ final class TableOwnership {
   private final WriterRows rows;
   private final TableAdoption adoption;
   private final UnrecordedSinkCheck unrecordedCheck;
+  private final PartitionRecorder partitionRecorder;
 
   TableOwnership(
       SqlSession session, TargetLocation location, SqlSinkOptions options, SinkClaim claim) {
@@ -73,6 +74,7 @@ final class TableOwnership {
     this.claim = claim;
     rows = new WriterRows(connection, location.progressTable());
     unrecordedCheck = new UnrecordedSinkCheck(location, options, claim);
+    partitionRecorder = new PartitionRecorder(location, claim.sinkId());
     adoption =
         claim
             .ownershipContext()
@@ -114,6 +116,9 @@ final class TableOwnership {
   /** Runs last in each transaction with rows. */
   void checkCommit() throws SQLException, SinkException {
     unrecordedCheck.checkCommit();
+    if (OwnershipChecks.isRecording(claim)) {
+      partitionRecorder.recordPartitions(session.listPartitionIds());
+    }
   }
 
   /** Returns false if another reader has recorded other input in the meantime. */
@@ -504,6 +509,8 @@ final class TableOwnership {
     for (WriterRows.Row row : ownRows) {
       if (isSameTable(row.record())) {
         index = row.index();
+        record.addAllPartitions(
+            new TableIdentities(location).listPartitions(row.record(), location.progressTable()));
         record.setMatchedByName(
             new TableIdentities(location).isAmbiguous(row.record(), location.progressTable()));
         break;

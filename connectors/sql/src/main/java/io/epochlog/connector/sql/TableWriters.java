@@ -188,15 +188,58 @@ final class TableWriters {
     Map<String, TableName> tablesById =
         location.reader().findOverlappingTables(location.connection(), location.table());
     for (TableWriter writer : candidates) {
-      for (Map.Entry<String, TableName> table : tablesById.entrySet()) {
-        if (writer.record().getTableIdsList().contains(table.getKey())
-            || matchesWithoutId(writer, table.getValue())) {
-          found.add(writer);
-          break;
-        }
+      if (writesAnyTable(writer, tablesById) || mayHaveDetachedRows(writer, tablesById)) {
+        found.add(writer);
       }
     }
     return found;
+  }
+
+  private boolean writesAnyTable(TableWriter writer, Map<String, TableName> tablesById)
+      throws SQLException {
+    for (Map.Entry<String, TableName> table : tablesById.entrySet()) {
+      if (writer.record().getTableIdsList().contains(table.getKey())
+          || matchesWithoutId(writer, table.getValue())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the table or one of {@code tablesById} is a former partition of the writer's.
+   */
+  private boolean mayHaveDetachedRows(TableWriter writer, Map<String, TableName> tablesById)
+      throws SQLException {
+    for (WriterRecord.Partition partition : listPartitions(writer)) {
+      String tableId = partition.getTableId();
+      TableName name = PartitionRecorder.getTable(partition);
+      if (tableId.isEmpty() ? name.equals(location.table()) : store.hasTableId(tableId)) {
+        return mayHaveEarlierRows();
+      }
+      if (tableId.isEmpty() ? tablesById.containsValue(name) : tablesById.containsKey(tableId)) {
+        return location.hasRows();
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether a partition of the writer's table may have been restored under another name.
+   */
+  private boolean mayHaveLostAPartition(TableWriter writer) throws SQLException {
+    Set<TableName> names =
+        listPartitions(writer).stream()
+            .filter(partition -> partition.getTableId().isEmpty())
+            .map(PartitionRecorder::getTable)
+            .collect(Collectors.toSet());
+    return !names.isEmpty()
+        && !Set.copyOf(location.reader().listAllTables(location.connection()).values())
+            .containsAll(names);
+  }
+
+  private List<WriterRecord.Partition> listPartitions(TableWriter writer) throws SQLException {
+    return identities.listPartitions(writer.record(), writer.progressTable().name());
   }
 
   /**
@@ -210,7 +253,9 @@ final class TableWriters {
     List<TableWriter> possible = new ArrayList<>();
     for (TableWriter writer : listOtherWriters()) {
       if (writer.isRecorded()
-          && ((isAmbiguous(writer) && writer.mayHaveCommitted()) || mayHaveLostItsTable(writer))) {
+          && ((isAmbiguous(writer) && writer.mayHaveCommitted())
+              || mayHaveLostItsTable(writer)
+              || mayHaveLostAPartition(writer))) {
         possible.add(writer);
       }
     }
@@ -334,8 +379,8 @@ final class TableWriters {
               + store.getUnknownSequenceSums().keySet());
     }
     if (store.getUnreadableTables().isEmpty()
-        && !identities.readMarker(location.table()).isEmpty()) {
-      return Optional.of("has rows and the comment of a sink, and no record of that sink");
+        && location.reader().hasSinkMarker(location.connection(), location.table())) {
+      return Optional.of("has rows and the marker of a sink, and no record of that sink");
     }
     return location.hasVnodeColumn() && !privilegeNote.isEmpty()
         ? Optional.of("has rows and the column _vnode, and no record of their sink" + privilegeNote)

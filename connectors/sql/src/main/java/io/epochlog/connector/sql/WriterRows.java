@@ -53,6 +53,7 @@ record WriterRows(Connection connection, TableName table) {
                     .setProgressTableName(record.getProgressTableName())
                     .addAllProgressTableIds(record.getProgressTableIdsList())
                     .setTableMarker(record.getTableMarker())
+                    .addAllPartitions(record.getPartitionsList())
                     .setMatchedByName(record.getMatchedByName())
                     .build())
         .toList();

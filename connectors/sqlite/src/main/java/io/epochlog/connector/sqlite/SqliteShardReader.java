@@ -62,6 +62,11 @@ record SqliteShardReader(List<Path> files) implements ShardReader {
   }
 
   @Override
+  public boolean hasSinkMarker(Connection connection, TableName table) throws SQLException {
+    return !listTableIds(connection, table).isEmpty();
+  }
+
+  @Override
   public boolean mayRedirectRows(Connection connection, TableName table) throws SQLException {
     String sql =
         "SELECT 1 FROM sqlite_schema WHERE type = 'trigger' AND tbl_name = ? COLLATE NOCASE AND "
