@@ -390,6 +390,12 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
     ConnectorOptions unsharded = createOptions("events").withOption("mode", "upsert");
     String key = unsharded.getList("url").isEmpty() ? "path" : "url";
     String store = unsharded.getString(key);
+    if (store.contains("postgresql:")) {
+      // A new sink registers in each shard.
+      String database = store.substring(store.lastIndexOf('/') + 1) + "_unused";
+      executeSql("DROP DATABASE IF EXISTS " + database);
+      executeSql("CREATE DATABASE " + database);
+    }
     ConnectorOptions options = unsharded.withOption(key, store, store + "_unused");
     commitRow(new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a", "b").addSink(options), 1, 1);
 

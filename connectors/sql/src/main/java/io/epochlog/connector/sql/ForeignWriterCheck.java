@@ -70,12 +70,9 @@ final class ForeignWriterCheck {
             ? new TableWriters(written, knownSinks).findPreviousWriter(claim).orElse(null)
             : null;
     if (previous != null
-        && !(shard.hasTable(shard.table())
-            && new TableWriters(shard, knownSinks)
-                .getWriters().stream()
-                    .anyMatch(
-                        writer ->
-                            writer.record().getLogId().equals(previous.record().getLogId())))) {
+        && !SqlShardRegistry.readLocation(shard, knownSinks)
+            .logIds()
+            .contains(previous.record().getLogId())) {
       throw OwnershipChecks.createStop(
           claim,
           "%s has written table %s in only some of this sink's shards, so its other keys may be in a shard that this sink lacks. List that sink's shards, unless the jobs have no key in common"

@@ -8,13 +8,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Reads the catalog and the tables of one sink's shards, and creates nothing there. */
+/** Reads the catalog and the tables of one sink's shards, and creates no table there. */
 public interface ShardReader {
   /** A table, with its schema, and the role's privileges on it. */
   record FoundTable(TableName name, boolean isReadable, boolean isWritable) {}
 
   /** Opens a connection in auto-commit mode, unless the shard's database does not exist. */
   Optional<Connection> openConnection(int shardIndex) throws SQLException, SinkException;
+
+  /** Is {@link #openConnection}, but first creates a missing database if a claim would. */
+  default Connection openOrCreateDatabase(int shardIndex) throws SQLException, SinkException {
+    return openConnection(shardIndex)
+        .orElseThrow(() -> new SQLException("its database is missing"));
+  }
 
   /** Returns no column if {@code table} is missing. */
   List<TableColumn> describeTable(Connection connection, TableName table) throws SQLException;

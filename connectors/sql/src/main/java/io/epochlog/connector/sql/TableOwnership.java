@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.client.ownership.OwnershipContext;
+import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
@@ -97,6 +98,7 @@ final class TableOwnership {
         List<WriterRows.Row> ownRows = readOwnRows();
         if ((isCurrent(ownRows) || tryAcquireTable(ownRows, start, wasAccepted))
             && tryCheckOtherShards()) {
+          registerShardList(wasAccepted);
           return;
         }
       } catch (SQLException e) {
@@ -111,6 +113,17 @@ final class TableOwnership {
       }
     }
     throw location.createChangedWritersError();
+  }
+
+  private void registerShardList(boolean wasAccepted) throws SQLException, SinkException {
+    if (OwnershipChecks.isRecording(claim)
+        && options.mode() != WriteMode.APPEND
+        && !location.hasProgress(claim)) {
+      boolean isNewSink = ShardListCheck.isComparisonRequired(claim, wasAccepted);
+      SqlShardRegistry registry =
+          new SqlShardRegistry(session, options, claim, fetchKnownSinks(), isNewSink);
+      new ShardListCheck(claim, options.shardCount(), registry).registerSink(isNewSink);
+    }
   }
 
   /** Runs last in each transaction with rows. */

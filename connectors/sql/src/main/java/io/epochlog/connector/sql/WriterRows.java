@@ -18,11 +18,15 @@ import java.util.Optional;
  *
  * <p>The {@code sink_id} of these rows is {@link #PREFIX} and the sink's id, both vnodes are one
  * negative index, and {@code positions} is a message. Index -1 has the job's input as a {@link
- * JobRecord}. Each lower index has the {@link WriterRecord} of one table of the sink.
+ * JobRecord}. Each lower index has the {@link WriterRecord} of one table of the sink. The rows of
+ * {@link SqlShardRegistry} have the same form with another prefix.
  */
 record WriterRows(Connection connection, TableName table) {
   static final String PREFIX = "writer/";
   static final int INPUT_INDEX = -1;
+  static final int COMPLETE_REGISTRATION_INDEX = -3;
+  private static final int REGISTRATION_INDEX = -2;
+  private static final String REGISTRATION_PREFIX = "shards/";
 
   /** One {@link WriterRecord}. */
   record Row(int index, WriterRecord record, boolean isFenced) {}
@@ -93,14 +97,25 @@ record WriterRows(Connection connection, TableName table) {
 
   /** Stores the source options and the offsets of {@code job}. */
   void writeInput(SinkId sinkId, JobRecord job) throws SQLException {
-    writeRow(sinkId, INPUT_INDEX, job.toBuilder().clearTargets().build().toByteArray());
+    writeRow(PREFIX + sinkId, INPUT_INDEX, job.toBuilder().clearTargets().build().toByteArray());
   }
 
   void writeRecord(int index, WriterRecord record) throws SQLException {
-    writeRow(SinkId.parse(record.getSinkId()), index, record.toByteArray());
+    writeRow(PREFIX + record.getSinkId(), index, record.toByteArray());
   }
 
-  private void writeRow(SinkId sinkId, int index, byte[] message) throws SQLException {
+  List<Row> readRegistrations() throws SQLException {
+    return readRows("sink_id LIKE ?", REGISTRATION_PREFIX + "%");
+  }
+
+  void writeRegistration(WriterRecord record, boolean isComplete) throws SQLException {
+    writeRow(
+        REGISTRATION_PREFIX + record.getSinkId(),
+        isComplete ? COMPLETE_REGISTRATION_INDEX : REGISTRATION_INDEX,
+        record.toByteArray());
+  }
+
+  private void writeRow(String rowId, int index, byte[] message) throws SQLException {
     Statements.executeUpdate(
         connection,
         """
@@ -110,7 +125,7 @@ record WriterRows(Connection connection, TableName table) {
         ON CONFLICT (sink_id, start_vnode) DO UPDATE SET positions = excluded.positions
         """
             .formatted(table, ProgressRow.FORMAT_VERSION),
-        PREFIX + sinkId,
+        rowId,
         index,
         index,
         message);
@@ -121,8 +136,8 @@ record WriterRows(Connection connection, TableName table) {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
       throw new SQLDataException(
-          "a row of %s whose sink_id starts with %s is malformed; restore or delete it"
-              .formatted(table, PREFIX),
+          "a row of %s whose sink_id starts with %s or %s is malformed; restore or delete it"
+              .formatted(table, PREFIX, REGISTRATION_PREFIX),
           "22000",
           e);
     }

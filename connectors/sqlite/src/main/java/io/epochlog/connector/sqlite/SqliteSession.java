@@ -25,8 +25,6 @@ import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.schema.ColumnType;
-import io.epochlog.core.storage.DurableFiles;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -93,11 +91,7 @@ final class SqliteSession implements SqlSession {
   @Override
   public Connection openConnection() throws SQLException {
     checkNotAborted();
-    try {
-      DurableFiles.createDirectories(requireNonNull(file.getParent()));
-    } catch (IOException e) {
-      throw new SQLException("cannot create its directory: " + e, e);
-    }
+    SqliteShardReader.createParentDirectory(file);
     SQLiteConfig config = new SQLiteConfig();
     config.setTransactionMode(SQLiteConfig.TransactionMode.IMMEDIATE);
     config.setGetGeneratedKeys(false);

@@ -1,10 +1,14 @@
 package io.epochlog.connector.sqlite;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.core.storage.DurableFiles;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,6 +32,21 @@ record SqliteShardReader(List<Path> files) implements ShardReader {
   public Optional<Connection> openConnection(int shardIndex) throws SQLException {
     Path file = files.get(shardIndex);
     return Files.notExists(file) ? Optional.empty() : Optional.of(openExistingFile(file));
+  }
+
+  @Override
+  public Connection openOrCreateDatabase(int shardIndex) throws SQLException {
+    Path file = files.get(shardIndex);
+    createParentDirectory(file);
+    return new SQLiteConfig().createConnection("jdbc:sqlite:" + file);
+  }
+
+  static void createParentDirectory(Path file) throws SQLException {
+    try {
+      DurableFiles.createDirectories(requireNonNull(file.getParent()));
+    } catch (IOException e) {
+      throw new SQLException("cannot create its directory: " + e, e);
+    }
   }
 
   @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkContract;
@@ -17,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,9 +106,45 @@ final class SqliteShardOwnershipTest {
     }
     commitRow(first, 1);
 
-    ExpectedFailure.assertFailsWith(
-        "to raise a throwable",
-        () -> assertThatThrownBy(() -> commitRow(second, 1)).hasMessageContaining("only some of"));
+    assertThatThrownBy(() -> commitRow(second, 1)).hasMessageContaining("only some of");
+  }
+
+  @Test
+  void comparesShardListsBeforeTheCommonShardIsClaimed() throws Exception {
+    FakeJob first = submitJobWithMode("upsert", "a", "a.db", "b.db");
+    FakeJob second = submitJobWithMode("upsert", "b", "a.db", "c.db");
+    commitRow(first, 1);
+
+    assertThatThrownBy(() -> commitRow(second, 1)).hasMessageContaining("only some of");
+    assertThatThrownBy(() -> commitRow(second, 0)).hasMessageContaining("only some of");
+    commitRow(submitJobWithMode("upsert", "c", "a.db", "b.db"), 0);
+    commitRow(first, 0);
+    second.allowReplay();
+    commitRow(second, 1);
+  }
+
+  @Test
+  void stopsAKeyedSinkWhoseOnlyTableIsAnUnclaimedShard() throws Exception {
+    commitRow(submitJobWithMode("upsert", "a", "a.db", "b.db"), 1);
+    FakeJob single = submitJobWithMode("upsert", "b", "a.db");
+
+    assertThatThrownBy(() -> commitRow(single, 0)).hasMessageContaining("1 of the 2 shards");
+    single.declareRowsMoved();
+    commitRow(single, 0);
+  }
+
+  @RepeatedTest(10)
+  void admitsConcurrentKeyedSinksOnlyWithEqualShardLists(RepetitionInfo repetition)
+      throws Exception {
+    boolean areListsEqual = repetition.getCurrentRepetition() % 2 == 0;
+    FakeJob first = submitJobWithMode("upsert", "a", "b.db", "a.db");
+    FakeJob second = submitJobWithMode("upsert", "b", areListsEqual ? "b.db" : "c.db", "a.db");
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      Future<Boolean> outcome = executor.submit(() -> commitRowOrStop(second));
+      boolean hasFirstCommitted = commitRowOrStop(first);
+
+      assertThat(outcome.get() && hasFirstCommitted).isEqualTo(areListsEqual);
+    }
   }
 
   @RepeatedTest(10)

@@ -30,8 +30,14 @@ record RecordedWriter(String field, WriterRecord record) {
 
   /** Returns the writers of every space that overlaps {@code keySpace}. */
   static List<RecordedWriter> readWriters(Jedis client, KeySpace keySpace) throws IOException {
+    return readHash(client, RECORDS_KEY, keySpace);
+  }
+
+  /** Is {@link #readWriters} for the records in the hash {@code key}. */
+  static List<RecordedWriter> readHash(Jedis client, String key, KeySpace keySpace)
+      throws IOException {
     List<RecordedWriter> writers = new ArrayList<>();
-    for (Map.Entry<byte[], byte[]> entry : client.hgetAll(RECORDS_KEY.getBytes(UTF_8)).entrySet()) {
+    for (Map.Entry<byte[], byte[]> entry : client.hgetAll(key.getBytes(UTF_8)).entrySet()) {
       writers.add(
           new RecordedWriter(
               new String(entry.getKey(), UTF_8), WriterRecord.parseFrom(entry.getValue())));

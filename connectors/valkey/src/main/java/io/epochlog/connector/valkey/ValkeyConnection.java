@@ -10,6 +10,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
@@ -52,6 +53,7 @@ final class ValkeyConnection implements SinkConnection {
   private final ChangeBuffer buffer = new ChangeBuffer();
   private final List<VnodeProgress> progress = new ArrayList<>();
   private long recordedTimeline;
+  private boolean wasAccepted;
 
   ValkeyConnection(ValkeyOptions options, SinkClaim claim, @Nullable ChangeFilter filter) {
     this.options = options;
@@ -87,6 +89,7 @@ final class ValkeyConnection implements SinkConnection {
   @Override
   public void setRecordedStore(StoreIdentity store) {
     recordedTimeline = store.timeline();
+    wasAccepted = !store.systemId().isEmpty();
   }
 
   @Override
@@ -96,6 +99,12 @@ final class ValkeyConnection implements SinkConnection {
           ServerChecks.identifyPrimary(client, options.shards().get(claim.shardIndex()));
           if (claim.ownershipContext().isPresent()) {
             new KeySpaceOwnership(client, options, claim).acquireKeySpace(initial);
+            if (initial.stream().noneMatch(VnodeProgress::isMissing)
+                && client.hlen(progressKey) == 0) {
+              new ShardListCheck(
+                      claim, options.shards().size(), new ValkeyShardRegistry(options, claim))
+                  .registerSink(ShardListCheck.isComparisonRequired(claim, wasAccepted));
+            }
           }
           for (List<VnodeProgress> part : Lists.partition(initial, SCRIPT_ITEM_COUNT)) {
             List<String> arguments =

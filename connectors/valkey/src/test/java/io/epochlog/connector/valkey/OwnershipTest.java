@@ -113,6 +113,42 @@ class OwnershipTest extends ValkeyFixture {
     assertThat(writeRow(job).getCommittedRowCount()).isEqualTo(2);
   }
 
+  @Test
+  void comparesShardListsBeforeAndAfterTheCommonShardHasKeys() throws Exception {
+    FakeCatalog.FakeJob first = submitShardedJob(catalog, "a", 0, 1);
+    claimVnodes(first.createDriver(1));
+    FakeCatalog.FakeJob second = submitShardedJob(new FakeCatalog(), "b", 0, 2);
+    assertFailure(REJECTED, "only some of", () -> claimVnodes(second.createDriver(1)));
+    writeRow(first);
+    first.dropJob();
+    assertFailure(REJECTED, "only some of", () -> writeRow(submitShardedJob(catalog, "c", 0, 2)));
+    writeRow(submitShardedJob(catalog, "d", 0, 1));
+    assertFailure(REJECTED, "1 of the 2 shards", () -> writeRow(submitJob(catalog, "e")));
+    second.allowReplay();
+    writeRow(second);
+  }
+
+  @Test
+  void acceptsOtherShardsAfterADroppedJobWithoutKeys() throws Exception {
+    FakeCatalog.FakeJob first = submitShardedJob(catalog, "a", 0, 1);
+    claimVnodes(first.createDriver(1));
+    first.dropJob();
+    FakeCatalog.FakeJob second = submitShardedJob(catalog, "b", 0, 2);
+    assertThat(writeRow(second).getCommittedRowCount()).isEqualTo(1);
+    claimVnodes(second.createDriver(1));
+  }
+
+  private FakeCatalog.FakeJob submitShardedJob(
+      FakeCatalog cluster, String splitId, int... databases) {
+    String[] urls =
+        Arrays.stream(databases)
+            .mapToObj(index -> server.getUrl() + "/" + index)
+            .toArray(String[]::new);
+    return cluster
+        .submitJob(SCHEMA, splitId)
+        .addSink(createUpsertOptions().withOption("url", urls));
+  }
+
   private FakeCatalog.FakeJob submitJob(FakeCatalog cluster, String splitId) {
     return cluster.submitJob(SCHEMA, splitId).addSink(createUpsertOptions());
   }

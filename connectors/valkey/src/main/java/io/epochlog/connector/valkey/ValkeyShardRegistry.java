@@ -1,0 +1,72 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.ShardListCheck;
+import io.epochlog.client.ownership.ShardListCheck.ShardWriters;
+import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.WriterRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import redis.clients.jedis.Jedis;
+
+/** Keeps the registrations of a {@link ShardListCheck} in two hashes of each server. */
+record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim)
+    implements ShardListCheck.Registry {
+  private static final String REGISTERED_KEY = KeySpace.RESERVED_PREFIX + "registrations";
+  private static final String COMPLETE_KEY = KeySpace.RESERVED_PREFIX + "complete-registrations";
+
+  @Override
+  public void writeRegistration(WriterRecord record, boolean isComplete) throws SinkException {
+    byte[] key = (isComplete ? COMPLETE_KEY : REGISTERED_KEY).getBytes(UTF_8);
+    byte[] field = RecordedWriter.formatField(claim.sinkId(), options.keySpace()).getBytes(UTF_8);
+    byte[] value =
+        record.toBuilder().setTableName(options.keySpace().prefix()).build().toByteArray();
+    ValkeySession.runOnce(
+        options, record.getShardIndex(), client -> client.hset(key, field, value));
+  }
+
+  @Override
+  public ShardWriters readWriters(int shardIndex) throws SinkException {
+    return ValkeySession.runOnce(options, shardIndex, this::readServer);
+  }
+
+  private ShardWriters readServer(Jedis client) throws IOException, SinkException {
+    KeySpace keySpace = options.keySpace();
+    List<RecordedWriter> complete = RecordedWriter.readHash(client, COMPLETE_KEY, keySpace);
+    Set<String> logIds = new HashSet<>();
+    Set<String> recordedFields = new HashSet<>();
+    for (RecordedWriter writer : RecordedWriter.readHash(client, REGISTERED_KEY, keySpace)) {
+      logIds.add(writer.record().getLogId());
+    }
+    for (RecordedWriter writer : RecordedWriter.readWriters(client, keySpace)) {
+      logIds.add(writer.record().getLogId());
+      recordedFields.add(writer.field());
+      if (writer.record().getShardCount() == 1) {
+        complete.add(writer);
+      }
+    }
+    complete.removeIf(writer -> writer.record().getLogId().equals(claim.logId().toString()));
+    List<JobRecord> catalog =
+        complete.isEmpty()
+            ? List.of()
+            : claim.ownershipContext().orElseThrow().catalog().listJobs();
+    List<WriterRecord> compared = new ArrayList<>();
+    for (RecordedWriter writer : complete) {
+      boolean hasEnded =
+          (writer.isListedIn(catalog) && !writer.isPresentIn(catalog))
+              || client.hexists(writer.getProgressKey(), KeySpaceOwnership.FENCED_FIELD);
+      if (!hasEnded
+          || (recordedFields.contains(writer.field())
+              && ServerChecks.hasKeys(client, writer.getKeySpace()))) {
+        compared.add(writer.record());
+      }
+    }
+    return new ShardWriters(logIds, compared);
+  }
+}
