@@ -23,6 +23,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,28 +74,77 @@ public abstract class SqlGroupingContract {
     assertThat(readGroup()).isEqualTo("1.75 later");
   }
 
+  @Test
+  void sumsTheShortestDecimalFormOfSubnormalFloat() throws Exception {
+    commitRow(0, 1, "a", Double.MIN_VALUE, "first");
+    commitRow(0, 2, "a", 1, "second");
+    assertThat(readGroup()).isEqualTo("1." + "0".repeat(323) + "5 second");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"MAX", "LAST"})
+  void checksGroupsThatAnotherJobHasWritten(Aggregate otherAggregate) throws Exception {
+    FakeCatalog catalog = new FakeCatalog();
+    JobWriter first = submitJob(catalog, "split0", Aggregate.LAST);
+    first.commitRow(0, 1, "updated");
+    JobWriter other = submitJob(catalog, "split1", otherAggregate);
+    other.commitRow(1, 2, "updated");
+    other.commitRow(1, 2, "inserted");
+    first.commitRow(0, 3, "inserted");
+
+    for (String key : List.of("updated", "inserted")) {
+      SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> first.commitRow(1, 4, key))
+          .contains("two splits");
+      if (otherAggregate == Aggregate.LAST) {
+        SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> other.commitRow(0, 4, key))
+            .contains("two splits");
+      }
+    }
+  }
+
+  private interface JobWriter {
+    void commitRow(int vnode, long epoch, String key) throws SinkException;
+  }
+
+  private JobWriter submitJob(FakeCatalog catalog, String splitId, Aggregate noteAggregate) {
+    ConnectorOptions options = createOptions(/* isKeyNullable= */ false, noteAggregate);
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, splitId).addSink(options);
+    return (vnode, epoch, key) -> {
+      try (SinkDriver driver =
+          createDriver(options, job.createClaim(0, new VnodeRange(vnode, vnode + 1)))) {
+        driver.claimVnodes();
+        driver.setEpoch(epoch).addRow(vnode, key, 1.0, "note").commitRows();
+      }
+    };
+  }
+
   private void commitRow(int vnode, long epoch, @Nullable String key, double value, String note)
       throws SinkException {
-    QueryPlan.Builder plan = QueryPlan.newBuilder();
-    plan.getGroupingBuilder().setSpansVnodes(false);
-    plan.addColumnsBuilder().setName("id").setNullableKey(key == null);
-    plan.addColumnsBuilder().setName("total").setAggregate(Aggregate.SUM);
-    plan.addColumnsBuilder().setName("note").setAggregate(Aggregate.LAST);
-    ConnectorOptions options =
-        getConnectionOptions().withOption("table", "events").withQuery(plan.build());
-    KeyOrderCheckingSink sink =
-        (KeyOrderCheckingSink)
-            ConnectorRegistry.load().getSinkFactory(options.getType()).createSink(options, SCHEMA);
     SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(vnode, vnode + 1));
-    try (SinkDriver driver =
-        new SinkDriver(
-            sink.createCheckingConnection(
-                claim, () -> new KeyOrderRule("cards", "features", List.of(), acceptedEpoch)),
-            new Schema(SCHEMA.columns(), List.of()),
-            claim)) {
+    try (SinkDriver driver = createDriver(createOptions(key == null, Aggregate.LAST), claim)) {
       driver.claimVnodes();
       driver.setEpoch(epoch).addRow(vnode, key, value, note).commitRows();
     }
+  }
+
+  private ConnectorOptions createOptions(boolean isKeyNullable, Aggregate noteAggregate) {
+    QueryPlan.Builder plan = QueryPlan.newBuilder();
+    plan.getGroupingBuilder().setSpansVnodes(false);
+    plan.addColumnsBuilder().setName("id").setNullableKey(isKeyNullable);
+    plan.addColumnsBuilder().setName("total").setAggregate(Aggregate.SUM);
+    plan.addColumnsBuilder().setName("note").setAggregate(noteAggregate);
+    return getConnectionOptions().withOption("table", "events").withQuery(plan.build());
+  }
+
+  private SinkDriver createDriver(ConnectorOptions options, SinkClaim claim) {
+    KeyOrderCheckingSink sink =
+        (KeyOrderCheckingSink)
+            ConnectorRegistry.load().getSinkFactory(options.getType()).createSink(options, SCHEMA);
+    return new SinkDriver(
+        sink.createCheckingConnection(
+            claim, () -> new KeyOrderRule("cards", "features", List.of(), acceptedEpoch)),
+        new Schema(SCHEMA.columns(), List.of()),
+        claim);
   }
 
   private String readGroup() throws SQLException {

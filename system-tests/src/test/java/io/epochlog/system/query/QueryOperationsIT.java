@@ -8,7 +8,6 @@ import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.system.IcebergTable;
 import io.epochlog.system.TestCluster;
 import io.epochlog.system.query.QueryOracle.LogRow;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.PostgresServer;
@@ -238,17 +237,9 @@ class QueryOperationsIT {
       topic.sendRecords(List.of(createRecord(topic, 0, 1, 20), createRecord(topic, 0, 2, 30)));
       assertThat(waitForOutcome("features", 3).getLastError()).isEmpty();
       topic.sendRecords(List.of(createRecord(topic, 1, 0, 40)));
-      SinkStatus afterMove = waitForOutcome("features", 4);
-      ExpectedFailure.assertFailsWith(
-          "the move of a backfilled key",
-          () ->
-              assertThat(afterMove.getLastError())
-                  .as("the move of a backfilled key")
-                  .contains("two splits"));
-      topic.sendRecords(List.of(createRecord(topic, 1, 2, 50)));
-      assertThat(waitForOutcome("features", 5).getLastError()).contains("two splits");
+      assertThat(waitForOutcome("features", 4).getLastError()).contains("two splits");
       topic.sendRecords(List.of(new ProducerRecord<>(topic.getName(), 0, "0", null)));
-      assertThat(waitForStop("counts", 7)).contains("tombstone");
+      assertThat(waitForStop("counts", 6)).contains("tombstone");
     }
   }
 

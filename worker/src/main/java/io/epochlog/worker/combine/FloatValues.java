@@ -1,6 +1,7 @@
 package io.epochlog.worker.combine;
 
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.ShortestDecimals;
 import io.epochlog.core.row.ValueOrder;
 import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
@@ -16,8 +17,8 @@ final class FloatValues {
   /** Requires a finite value. */
   static BigDecimal getShortestDecimal(ColumnVector values, int row) {
     return isFloat32(values)
-        ? new BigDecimal(Float.toString(values.getFloat(row)))
-        : BigDecimal.valueOf(values.getDouble(row));
+        ? ShortestDecimals.convertFloat(values.getFloat(row))
+        : ShortestDecimals.convertDouble(values.getDouble(row));
   }
 
   /**

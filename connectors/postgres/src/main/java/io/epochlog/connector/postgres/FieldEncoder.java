@@ -7,6 +7,7 @@ import io.epochlog.connector.sql.ColumnNames;
 import io.epochlog.connector.sql.ExactNumbers;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.ShortestDecimals;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.ColumnType.Kind;
 import java.math.BigDecimal;
@@ -281,8 +282,15 @@ final class FieldEncoder {
     try {
       return switch (sourceType.kind()) {
         case DECIMAL -> values.getDecimal(row);
-        case FLOAT32 -> new BigDecimal(Float.toString(values.getFloat(row)));
-        case FLOAT64 -> BigDecimal.valueOf(values.getDouble(row));
+        // Other values keep the form of the keys that are already stored.
+        case FLOAT32 ->
+            column.isSummed()
+                ? ShortestDecimals.convertFloat(values.getFloat(row))
+                : new BigDecimal(Float.toString(values.getFloat(row)));
+        case FLOAT64 ->
+            column.isSummed()
+                ? ShortestDecimals.convertDouble(values.getDouble(row))
+                : BigDecimal.valueOf(values.getDouble(row));
         default -> BigDecimal.valueOf(values.getLong(row));
       };
     } catch (NumberFormatException e) {

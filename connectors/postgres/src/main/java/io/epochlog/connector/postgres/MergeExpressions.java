@@ -101,6 +101,9 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
   }
 
   private String buildInitialValue(ColumnMapping column) {
+    if (column.insertsEpochZero()) {
+      return "0";
+    }
     Function<ColumnMapping, String> buildSum =
         summed -> "coalesce(epochlog_change.%s, 0)".formatted(summed.getSqlName());
     return buildCountedSum(column, buildSum)
@@ -125,7 +128,7 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
               .orElse("coalesce(%1$s + %2$s, %2$s, %1$s)".formatted(stored, partial));
       case MIN -> "least(%s, %s%s)".formatted(stored, partial, getCollateClause(column));
       case MAX -> "greatest(%s, %s%s)".formatted(stored, partial, getCollateClause(column));
-      case LAST -> "coalesce(%s, %s)".formatted(partial, stored);
+      case LAST -> column.isPreserved() ? stored : "coalesce(%s, %s)".formatted(partial, stored);
     };
   }
 

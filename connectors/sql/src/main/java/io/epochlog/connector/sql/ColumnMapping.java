@@ -11,9 +11,36 @@ import java.util.List;
  * @param bufferIndex the argument for {@link RowBuffer#getColumn}
  * @param keepsNonFinite whether NaN and infinity are also stored in a sum or as text, as the result
  *     of a grouped query needs
+ * @param isPreserved whether an update leaves this metadata column as it is, because another log's
+ *     sink checks key order with it
  */
 public record ColumnMapping(
-    int bufferIndex, Column source, TableColumn target, boolean keepsNonFinite) {
+    int bufferIndex,
+    Column source,
+    TableColumn target,
+    boolean keepsNonFinite,
+    boolean isSummed,
+    boolean isPreserved) {
+  /** Returns {@code columns} with {@link #isPreserved} set for each metadata column. */
+  static List<ColumnMapping> preserveMetadata(List<ColumnMapping> columns, int logColumnCount) {
+    return columns.stream()
+        .map(
+            column ->
+                new ColumnMapping(
+                    column.bufferIndex,
+                    column.source,
+                    column.target,
+                    column.keepsNonFinite,
+                    column.isSummed,
+                    column.bufferIndex >= logColumnCount))
+        .toList();
+  }
+
+  /** Returns whether a new row gets the epoch 0 here, which precedes the rows of every log. */
+  public boolean insertsEpochZero() {
+    return isPreserved && source.equals(RowBuffer.METADATA_SCHEMA.getColumn(RowBuffer.EPOCH_INDEX));
+  }
+
   /** Returns the quoted name of the target column. */
   public String getSqlName() {
     return TableName.quoteIdentifier(target.name());

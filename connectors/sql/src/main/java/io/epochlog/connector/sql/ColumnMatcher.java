@@ -50,7 +50,13 @@ public final class ColumnMatcher {
       }
       if (target.isPresent() && !target.get().isGenerated()) {
         mappings.add(
-            new ColumnMapping(index, sources.get(index), target.get(), options.isGrouped()));
+            new ColumnMapping(
+                index,
+                sources.get(index),
+                target.get(),
+                options.isGrouped(),
+                options.isSummed(index),
+                /* isPreserved= */ false));
       } else if (target.isPresent() && index < logColumnCount) {
         throw new SinkException(
             SinkException.Kind.REJECTED,

@@ -134,17 +134,30 @@ final class KeyPositions {
   }
 
   /**
-   * Returns the digests with one of {@code highHalves} that another log has written to the target.
+   * Returns the digests with one of {@code highHalves} whose position in the target may be another
+   * log's.
    */
   Set<UUID> findKeysOfOtherLogs(long[] highHalves) throws SQLException {
     Set<UUID> found = new HashSet<>();
     for (OtherLog log : otherLogs) {
       TableName other = PositionTable.createName(log.logId(), tables.target(), tables.progress());
-      if (!session.describeTable(other).isEmpty()) {
-        found.addAll(session.createPositionTable(other).readPositions(highHalves).keySet());
+      PositionTable otherTable = session.createPositionTable(other);
+      if (!session.describeTable(other).isEmpty() && !preservesColumns(otherTable)) {
+        found.addAll(otherTable.readPositions(highHalves).keySet());
       }
     }
     return found;
+  }
+
+  /** Records that this log leaves the target's columns to another. Runs in auto-commit mode. */
+  void startPreservingColumns() throws SQLException {
+    startRecordingAllKeys();
+    table.lockEntries(List.of(PositionTable.PRESERVES_COLUMNS_DIGEST));
+  }
+
+  private static boolean preservesColumns(PositionTable other) throws SQLException {
+    UUID marker = PositionTable.PRESERVES_COLUMNS_DIGEST;
+    return other.readPositions(new long[] {marker.getMostSignificantBits()}).containsKey(marker);
   }
 
   /** No connection writes a row before the header exists, so the scan sees only earlier rows. */

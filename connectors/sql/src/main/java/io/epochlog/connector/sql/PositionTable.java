@@ -29,6 +29,9 @@ public interface PositionTable {
   /** The {@code vnode} of that row once {@link Header#recordsAllKeys} is true. */
   int RECORDS_ALL_KEYS = 1;
 
+  /** The digest of a row that exists if this log never replaces a position in the target. */
+  UUID PRESERVES_COLUMNS_DIGEST = new UUID(1, 0);
+
   /** The position of an entry that {@link #lockEntries} has added. It precedes every row. */
   KeyPosition NO_POSITION = new KeyPosition(-1, -1);
 

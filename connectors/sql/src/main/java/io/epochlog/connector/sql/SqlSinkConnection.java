@@ -337,9 +337,16 @@ public final class SqlSinkConnection implements SinkConnection {
 
   private RowWriter createWriter(Connection opened, SinkTables tables, List<ColumnMapping> columns)
       throws SQLException, SinkException {
-    RowWriter writer = session.createRowWriter(tables, columns, keyOrderRules);
+    boolean preservesPositions = options.isGrouped() && isSharedWithCheckingSink(tables);
+    RowWriter writer =
+        session.createRowWriter(
+            tables,
+            preservesPositions
+                ? ColumnMapping.preserveMetadata(columns, options.schema().getColumnCount())
+                : columns,
+            keyOrderRules);
     Supplier<KeyOrderRule> rules = options.keyOrder().hasVersion() ? null : keyOrderRules;
-    if (rules == null && !isSharedWithCheckingSink(tables)) {
+    if (rules == null && (options.isGrouped() || !isSharedWithCheckingSink(tables))) {
       return writer;
     }
     KeyPositions positions =
@@ -354,7 +361,9 @@ public final class SqlSinkConnection implements SinkConnection {
     if (rules == null) {
       return new SharedKeyWriter(writer, positions.getTable(), digests);
     }
-    if (rules.get().acceptedEpoch() > 0) {
+    if (preservesPositions) {
+      positions.startPreservingColumns();
+    } else if (rules.get().acceptedEpoch() > 0) {
       positions.startRecordingAllKeys();
     }
     BitSet lastValueColumns = new BitSet();

@@ -5,6 +5,7 @@ import io.epochlog.connector.sql.ExactNumbers;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.ShortestDecimals;
 import io.epochlog.core.schema.ColumnType.Kind;
 import java.math.BigDecimal;
 import java.sql.SQLException;
@@ -57,7 +58,9 @@ final class SqliteValues {
   /** Returns the number that a REAL of this column stands for, as {@link #convertSum} stores it. */
   BigDecimal readReal(double value) {
     boolean isLong = value == Math.rint(value) && Math.abs(value) <= 0x1p63;
-    return isLong ? new BigDecimal(value) : BigDecimal.valueOf(value).stripTrailingZeros();
+    return isLong
+        ? new BigDecimal(value)
+        : ShortestDecimals.convertDouble(value).stripTrailingZeros();
   }
 
   /** Returns {@code sum} as a Long, Double or String that the column keeps exactly. */

@@ -13,7 +13,10 @@ import java.util.List;
  */
 record ValueExpressions(List<ColumnMapping> columns, SqlSinkOptions options, boolean hasStoredRow) {
   String buildValue(ColumnMapping column) {
-    String value = getParameter(column);
+    if (column.isPreserved() && hasStoredRow) {
+      return column.getSqlName();
+    }
+    String value = column.insertsEpochZero() ? "0" : getParameter(column);
     if (options.mode() != WriteMode.INCREMENT
         || column.bufferIndex() >= options.schema().getColumnCount()) {
       return value;

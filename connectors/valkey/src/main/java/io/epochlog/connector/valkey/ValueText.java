@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.gson.JsonObject;
 import com.google.gson.JsonPrimitive;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.ShortestDecimals;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -15,6 +16,7 @@ import java.time.format.DateTimeParseException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.DoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The text of values in keys and fields. */
@@ -83,18 +85,20 @@ final class ValueText {
   private static String formatScalar(ColumnVector column, int row) {
     return switch (column.getDefinition().type().kind()) {
       case INT8, INT16, INT32, INT64 -> Long.toString(column.getLong(row));
-      case FLOAT32 -> removeExponent(Float.toString(column.getFloat(row)));
-      case FLOAT64 -> removeExponent(Double.toString(column.getDouble(row)));
+      case FLOAT32 ->
+          formatFloat(column.getFloat(row), value -> ShortestDecimals.convertFloat((float) value));
+      case FLOAT64 -> formatFloat(column.getDouble(row), ShortestDecimals::convertDouble);
       case DECIMAL -> column.getDecimal(row).toPlainString();
       default -> String.valueOf(column.getObject(row));
     };
   }
 
-  private static String removeExponent(String number) {
-    return switch (number) {
-      case "NaN", "Infinity", "-Infinity" -> number;
-      case "-0.0" -> "-0";
-      default -> new BigDecimal(number).stripTrailingZeros().toPlainString();
-    };
+  private static String formatFloat(double value, DoubleFunction<BigDecimal> convertValue) {
+    if (!Double.isFinite(value)) {
+      return Double.toString(value);
+    }
+    return Double.compare(value, -0.0) == 0
+        ? "-0"
+        : convertValue.apply(value).stripTrailingZeros().toPlainString();
   }
 }
