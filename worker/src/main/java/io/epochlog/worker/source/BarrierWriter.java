@@ -71,6 +71,7 @@ final class BarrierWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final SegmentWriter segments;
   private final WriterPositionTracker position;
+  private final BarrierIntervalMeter barrierInterval;
   private final EarlyFlushTimer earlyFlush;
   private final SegmentSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
@@ -91,12 +92,14 @@ final class BarrierWriter implements AutoCloseable {
       WriterContext context,
       WriterAssignment assignment,
       SegmentSchedule.Entry schedule,
+      BarrierIntervalMeter barrierInterval,
       Listener listener) {
     this.schedule = schedule;
 
     this.assignment = assignment;
     this.listener = listener;
     position = new WriterPositionTracker(assignment);
+    this.barrierInterval = barrierInterval;
     PhaseId phase = assignment.getStartPhase();
     session =
         new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
@@ -173,6 +176,7 @@ final class BarrierWriter implements AutoCloseable {
 
   private void startBarrier() {
     schedule.startSegment(loop.getNanoTime());
+    barrierInterval.recordBarrier(loop.getNanoTime());
     barrierEpoch = announcedEpoch;
     earlyFlush.recordBarrier();
     saturated = listener.handleBarrier(barrierEpoch);

@@ -13,7 +13,8 @@ record JobResources(
     NodeRuntime runtime,
     ConnectorThreads threads,
     MemoryPool.Account sourceAccount,
-    MemoryPool.Account pollAccount) {
+    MemoryPool.Account pollAccount,
+    BarrierIntervalMeter barrierInterval) {
   ConnectorThreads.WatchedExecutor createExecutor(String name, int threadCount) {
     return threads.watchExecutor(logId, runtime.createExecutor(name, threadCount));
   }

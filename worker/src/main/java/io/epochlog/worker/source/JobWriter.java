@@ -62,7 +62,9 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     this.assignment = assignment;
     this.options = options;
     loop = context.createGuardedLoop();
-    writer = new BarrierWriter(context, assignment, segments.addWriter(), this);
+    writer =
+        new BarrierWriter(
+            context, assignment, segments.addWriter(), resources.barrierInterval(), this);
     actors = createActors(writer.getSegments().getActors(), assignment.getSplitsList());
     String jobName = assignment.getJob().getName();
     scheduler =
@@ -111,6 +113,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
                 sourceCreator.call(),
                 resources.sourceAccount(),
                 new CoordinatorCheckpointReader(context, resources.logId()),
+                resources.barrierInterval()::getInterval,
                 LogKeys.loadKey(assignment.getJob())),
         this::startPolling,
         failure -> {

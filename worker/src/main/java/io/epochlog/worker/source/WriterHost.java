@@ -120,7 +120,12 @@ public final class WriterHost {
         previous != null
             ? previous.getResources()
             : new JobResources(
-                logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount());
+                logId,
+                runtime,
+                threads,
+                sourceMemory.openAccount(),
+                pollMemory.openAccount(),
+                new BarrierIntervalMeter());
     JobWriter writer =
         new JobWriter(context, resources, assignment, options, segments, this::reportClosedWriters);
     if (reusable != null && threads.findRefusal(logId).isEmpty()) {

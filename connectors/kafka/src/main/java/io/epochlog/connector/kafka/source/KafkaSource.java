@@ -12,6 +12,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The topics of a job. Each partition is one split. */
 final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
@@ -112,6 +114,11 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
       }
     }
     return valuesByKey;
+  }
+
+  @Override
+  public void setCheckpointInterval(Supplier<Duration> interval) {
+    topics.forEach(topic -> topic.setCheckpointInterval(interval));
   }
 
   @Override

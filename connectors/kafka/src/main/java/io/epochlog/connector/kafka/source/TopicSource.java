@@ -13,6 +13,7 @@ import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.deadletter.PartitionBackups;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
+import io.epochlog.connector.kafka.source.fetch.FetchSchedule;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
 import io.epochlog.connector.kafka.source.keyorder.CheckpointedClaims;
@@ -21,6 +22,7 @@ import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementMatcher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -96,6 +98,10 @@ final class TopicSource {
 
   boolean canAddPartitions() {
     return !options.state().isBounded() && !guard.endsAtBarrier();
+  }
+
+  void setCheckpointInterval(Supplier<Duration> interval) {
+    fetchers.forEach(fetcher -> fetcher.setSchedule(new FetchSchedule(interval)));
   }
 
   void setMemoryAccount(MemoryAccount account) {

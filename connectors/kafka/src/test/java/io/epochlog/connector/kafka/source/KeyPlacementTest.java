@@ -229,7 +229,7 @@ class KeyPlacementTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 2", "4, 8", "4, 6"})
+  @CsvSource({"1, 2", "4, 8", "4, 6", "33, 34"})
   void keepsTheSourceCheckBehindABarrierIfTheJobHadCaughtUp(int oldCount, int newCount)
       throws Exception {
     topic.recreateTopic(oldCount);

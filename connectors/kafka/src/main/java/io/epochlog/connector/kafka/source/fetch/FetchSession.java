@@ -117,6 +117,7 @@ final class FetchSession implements AutoCloseable {
       checkMetadata();
       checkResponses();
       checkedResponses.values().removeIf(this::queueChunks);
+      long groupedNanos = System.nanoTime();
       groupDueCursors().forEach(this::sendRequest);
       pool.setSizes(
           UNRESERVED_BYTES + UNRESERVED_BYTES_PER_PARTITION * partitionCount, getDecodeBytes());
@@ -127,8 +128,20 @@ final class FetchSession implements AutoCloseable {
       cursors
           .values()
           .forEach(cursor -> cursor.checkTimeout(canReceive || hasNoLiveLeader(cursor), timeout));
-      client.pollResponses(waitingForMemory ? MEMORY_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS);
+      client.pollResponses(
+          Math.min(
+              getDelayMillis(groupedNanos),
+              waitingForMemory ? MEMORY_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS));
     }
+  }
+
+  /** Returns the time from {@code nowNanos} until the next scheduled fetch. */
+  private long getDelayMillis(long nowNanos) {
+    long delayNanos = Long.MAX_VALUE;
+    for (PartitionCursor cursor : cursors.values()) {
+      delayNanos = Math.min(delayNanos, cursor.getDelayNanos(nowNanos));
+    }
+    return Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1));
   }
 
   @Override

@@ -39,6 +39,7 @@ public final class Fetcher {
   private boolean running;
   private Runnable changeListener = () -> {};
   private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
+  private volatile FetchSchedule schedule = FetchSchedule.IMMEDIATE;
   private volatile IsolationLevel isolationLevel = IsolationLevel.READ_COMMITTED;
 
   public Fetcher(TopicGuard guard) {
@@ -55,6 +56,14 @@ public final class Fetcher {
 
   public void setMemoryAccount(MemoryAccount newAccount) {
     account = newAccount;
+  }
+
+  public void setSchedule(FetchSchedule newSchedule) {
+    schedule = newSchedule;
+  }
+
+  FetchSchedule getSchedule() {
+    return schedule;
   }
 
   public void setIsolationLevel(IsolationLevel newLevel) {

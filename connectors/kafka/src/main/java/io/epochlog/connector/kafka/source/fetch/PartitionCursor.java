@@ -38,6 +38,7 @@ final class PartitionCursor {
   private final ChunkQueue queue;
   private State state = State.IDLE;
   private long dueNanos = System.nanoTime();
+  private long requestNanos = System.nanoTime();
   private long answerNanos = System.nanoTime();
   private Optional<Integer> validatedEpoch = Optional.empty();
   private Optional<Integer> replicaId = Optional.empty();
@@ -76,6 +77,11 @@ final class PartitionCursor {
     return state == State.IDLE && System.nanoTime() - dueNanos >= 0;
   }
 
+  /** Returns the time until a scheduled fetch, or {@code Long.MAX_VALUE} if none lies ahead. */
+  long getDelayNanos(long nowNanos) {
+    return state == State.IDLE && dueNanos - nowNanos > 0 ? dueNanos - nowNanos : Long.MAX_VALUE;
+  }
+
   /** Returns whether the log must be checked for a truncation before a fetch from this leader. */
   boolean needsValidation(Optional<Integer> leaderEpoch) {
     return leaderEpoch.isPresent()
@@ -89,6 +95,7 @@ final class PartitionCursor {
 
   void markRequested() {
     state = State.REQUESTED;
+    requestNanos = System.nanoTime();
   }
 
   void markFetched() {
@@ -171,6 +178,9 @@ final class PartitionCursor {
       nextHorizon = null;
     }
     queuePosition(position);
+    if (stableOffset >= 0 && position.offset() >= stableOffset) {
+      dueNanos = fetcher.getSchedule().computeNextFetchNanos(requestNanos);
+    }
     queue.clearError();
     state = State.IDLE;
     answerNanos = System.nanoTime();
