@@ -1,9 +1,11 @@
 package io.epochlog.simulation.invariant;
 
+import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.core.row.Operation;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.SavedRows;
+import io.epochlog.simulation.model.SimulatedQuery;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SinkChange;
 import io.epochlog.simulation.model.SourceRow;
@@ -25,7 +27,10 @@ public final class ChangesMatchTheirRows extends Invariant {
   public void observeChanges(
       SimulatedSink sink, List<SinkChange> changes, List<ProgressUpdate> updates) {
     List<SinkChange> expected = new ArrayList<>();
-    updates.forEach(update -> expected.addAll(combineRows(sink.getJob().getSavedRows(), update)));
+    updates.forEach(update -> expected.addAll(combineRows(sink, update)));
+    if (sink.getQuery() == SimulatedQuery.GROUPED) {
+      world.recordCoverage(Coverage.GROUPS_COMMITTED);
+    }
     require(
         changes.equals(expected),
         "%s got %d changes that are not the %d of %s",
@@ -35,9 +40,10 @@ public final class ChangesMatchTheirRows extends Invariant {
         updates);
   }
 
-  private Collection<SinkChange> combineRows(SavedRows saved, ProgressUpdate update) {
+  private Collection<SinkChange> combineRows(SimulatedSink sink, ProgressUpdate update) {
+    SavedRows saved = sink.getJob().getSavedRows();
     Map<Long, SinkChange> changesByKey = new LinkedHashMap<>();
-    for (SourceRow row : saved.listRows(update)) {
+    for (SourceRow row : Iterables.filter(saved.listRows(update), sink.getQuery()::selectsRow)) {
       SavedRows.Position position = saved.getPosition(row);
       boolean subtracts =
           row.getOperation() == Operation.DELETE || row.getOperation() == Operation.UPDATE_BEFORE;

@@ -28,7 +28,11 @@ public final class SinksSeeOnlySavedRows extends Invariant {
           saved == null ? "no position" : saved);
       require(
           saved == null
-              || sink.getJob().getSource().getProducedRows().get((int) rowId).matchesRow(rows, row),
+              || sink.getJob()
+                  .getSource()
+                  .getProducedRows()
+                  .get((int) rowId)
+                  .matchesRow(rows, row, sink.getQuery()),
           "%s got row %d with other contents",
           sink.getName(),
           rowId);

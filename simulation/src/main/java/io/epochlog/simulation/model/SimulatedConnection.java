@@ -1,5 +1,7 @@
 package io.epochlog.simulation.model;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimaps;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
@@ -10,6 +12,7 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.row.RowBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -124,6 +127,8 @@ final class SimulatedConnection implements SinkConnection {
           observer -> observer.observeChanges(sink, List.copyOf(writtenChanges), updates));
       writtenChanges.clear();
       updates.forEach(update -> writtenRows.addAll(sink.getJob().getSavedRows().listRows(update)));
+    } else if (sink.getQuery() != SimulatedQuery.NONE) {
+      addFilteredRows(updates);
     }
     SimulatedSink.Transaction transaction =
         new SimulatedSink.Transaction(
@@ -137,6 +142,26 @@ final class SimulatedConnection implements SinkConnection {
     commitCounts = commitCounts.stream().map(count -> count + 1).toList();
     runCommit(
         () -> sink.commitTransaction(transaction), () -> sink.scheduleLateCommit(transaction));
+  }
+
+  /**
+   * Counts the rows that the query has removed as written, if exactly the others were. Otherwise
+   * the invariants find rows that do not match the progress.
+   */
+  private void addFilteredRows(List<ProgressUpdate> updates) {
+    SavedRows saved = sink.getJob().getSavedRows();
+    List<SourceRow> rows = new ArrayList<>();
+    updates.forEach(update -> rows.addAll(saved.listRows(update)));
+    if (Multimaps.index(writtenRows, SourceRow::vnode)
+        .equals(
+            Multimaps.index(
+                Iterables.filter(rows, sink.getQuery()::selectsRow), SourceRow::vnode))) {
+      world.recordCoverage(Coverage.FILTERED_ROWS_COMMITTED);
+      rows.sort(Comparator.comparingLong(row -> saved.getPosition(row).epoch()));
+      writtenRows = rows;
+    } else if (!writtenRows.stream().allMatch(sink.getQuery()::selectsRow)) {
+      writtenRows.clear();
+    }
   }
 
   List<SourceRow> takeWrittenRows() {

@@ -138,6 +138,9 @@ public final class SimulatedJob {
             .setMaxConnections(sink.getMaxConnections())
             .setCoordinated(sink.isCoordinated())
             .setCommitIntervalMs(draws.drawChance(0.2) ? draws.drawInt(100, 3000) : 0);
+    if (sink.getQuery() != SimulatedQuery.NONE) {
+      spec.getConnectorBuilder().setQuery(sink.getQuery().createPlan());
+    }
     if (world.hasKeyedSinks()) {
       boolean isKeyed = sink.getShardCount() == 1 && !sink.isCoordinated();
       spec.addInputRequirements(isKeyed ? "KEY_ORDER" : "EVERY_RECORD");

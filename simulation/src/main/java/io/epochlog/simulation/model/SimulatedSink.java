@@ -6,6 +6,7 @@ import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.simulation.model.SimulatedStore.StoredProgress;
@@ -50,6 +51,7 @@ public final class SimulatedSink {
   private final String id;
   private final String name;
   private final SimulatedTable table;
+  private final SimulatedQuery query;
   private final int shardCount;
   private final int maxConnections;
   private final StoreReplicas replicas;
@@ -85,6 +87,11 @@ public final class SimulatedSink {
     replicas = new StoreReplicas(world, this);
     comparesCommitCounts = world.getDraws().drawChance(0.5);
     shardCount = world.getDraws().drawChance(0.2) ? Math.min(2, job.getVnodeCount()) : 1;
+    boolean mayHaveQuery =
+        !isCoordinated() && world.getMetadata().getFeatureLevel() == FeatureLevel.LATEST;
+    // Half of the random ids select a query.
+    SimulatedQuery candidate = combinesRows() ? SimulatedQuery.GROUPED : SimulatedQuery.FILTERED;
+    query = mayHaveQuery && (id.hashCode() & 4) == 0 ? candidate : SimulatedQuery.NONE;
     maxConnections = world.getDraws().drawInt(1, 4);
   }
 
@@ -108,6 +115,10 @@ public final class SimulatedSink {
   /** Returns true for another quarter of the ids. */
   public boolean combinesRows() {
     return Math.floorMod(id.hashCode(), 4) == 1;
+  }
+
+  public SimulatedQuery getQuery() {
+    return query;
   }
 
   public Mode getMode() {

@@ -25,14 +25,17 @@ public record SourceRow(
   public static final int AMOUNT_COLUMN = 3;
   private static final int PADDING_COLUMN = 1;
 
-  /** Returns whether {@code row} of {@code rows} has this row's vnode, operation and values. */
-  public boolean matchesRow(RowBatch rows, int row) {
+  /**
+   * Returns whether {@code row} of {@code rows} has this row's vnode, operation and values. A
+   * grouped query has no added columns.
+   */
+  public boolean matchesRow(RowBatch rows, int row, SimulatedQuery query) {
     boolean matches =
         rows.getVnode(row) == vnode
             && rows.getOperation(row) == getOperation()
             && rows.getColumn(KEY_COLUMN).getLong(row) == getKey()
             && rows.getColumn(AMOUNT_COLUMN).getLong(row) == getAmount()
-            && rows.getSchema().getColumnCount() >= columnCount
+            && (query == SimulatedQuery.GROUPED || rows.getSchema().getColumnCount() >= columnCount)
             && Arrays.equals(
                 (byte @Nullable []) rows.getColumn(PADDING_COLUMN).getObject(row), createPadding());
     for (int column = AMOUNT_COLUMN + 1; column < rows.getSchema().getColumnCount(); column++) {
