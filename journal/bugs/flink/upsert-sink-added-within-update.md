@@ -20,4 +20,10 @@ A cut names the last of its segments that ended within an update. It is a number
 
 I first passed Flink's `withDeleteOnUpdateTimeout()` to the writer, to exempt intended deletes. But two `UPDATE_BEFORE` records of one key also leave an intended delete. So the writer exempts every Flink cut for which an `upsert` sink has existed since the previous one, because the pairing operator has checked it.
 
-Epochs of clients of release 0.3.0, and those from before the feature level was raised, have no such record. Refusing all of them would refuse a sink on the backlog of every insert-only job, so they are still accepted.
+## Epochs without a record
+
+Epochs of clients of release 0.3.0, and those from before the feature level was raised, have no such record. Refusing all of them would refuse a sink on the backlog of every insert-only job. So the sink's tasks check their rows, and stop before they commit an epoch that ends within an update.
+
+They must check no other epoch, because beside an `upsert` sink a lone `UPDATE_BEFORE` is an intended delete. The command that adds the first such sink stores the committed epoch as the unproven requirement `PAIRED_UPDATES`, which the state machine of 0.3.0 stores too. The coordinator lowers that bound to the last epoch without a record.
+
+An unrecorded cut that is staged before the sink and committed after it is not detected. Checking one more epoch would be a guess, since several checkpoints can be pending, and it would stop every `--from latest` of an application of 0.3.0 that changes keys.

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** Derives from the replicated specs what keeps the rows of each key in order for a sink. */
 public final class KeyOrderChecks {
+  /** The unproven requirement of upsert sinks that no epoch ends within an update. */
+  public static final String PAIRED_UPDATES = "PAIRED_UPDATES";
+
   /** What covers one sink. */
   public enum Check {
     /** The sink's result does not depend on the order of a key's rows. */

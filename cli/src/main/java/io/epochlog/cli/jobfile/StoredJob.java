@@ -13,6 +13,7 @@ import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobRecord;
@@ -66,6 +67,13 @@ public record StoredJob(JobRecord record) {
    */
   public Optional<Function<StoredJob, ChangeJobRequest>> createRequirementCheck(
       ConnectorRegistry connectors, List<SinkSpec> sinks) {
+    if (!getSpec().hasSource() && hasUpsertSink(sinks) && !hasUpsertSink(getSinks())) {
+      return Optional.of(
+          _ ->
+              ChangeJobRequest.newBuilder()
+                  .addUnprovenRequirements(KeyOrderChecks.PAIRED_UPDATES)
+                  .build());
+    }
     Set<InputRequirement> gained = findGainedRequirements(connectors, sinks);
     if (!getSpec().hasSource() || gained.isEmpty()) {
       return Optional.empty();
@@ -93,6 +101,10 @@ public record StoredJob(JobRecord record) {
             throw new CommandException("the job's source: " + ErrorMessages.describeFailure(e), e);
           }
         });
+  }
+
+  private static boolean hasUpsertSink(List<SinkSpec> sinks) {
+    return sinks.stream().anyMatch(sink -> KeyOrderChecks.hasMode(sink, "upsert"));
   }
 
   private Set<InputRequirement> findGainedRequirements(

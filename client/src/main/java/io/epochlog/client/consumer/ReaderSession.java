@@ -65,7 +65,7 @@ final class ReaderSession {
     this.onChange = onChange;
     start = opened.getCommitted();
     directives = opened.getDirectives();
-    log = new SinkTaskClient(context, id, new SinkTaskClient.SharedPolls(), opened.getJob());
+    log = new SinkTaskClient(context, id, new SinkTaskClient.SharedPolls(), opened.getJob(), 0);
     log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());
     log.loadKey();
     for (int index = 0; index < startEpochs.length; index++) {

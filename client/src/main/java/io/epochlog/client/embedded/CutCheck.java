@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 
 /**
@@ -73,16 +72,10 @@ final class CutCheck {
 
   /** Is {@link #addRows} for a caller that checks the vnodes itself. */
   void addUpdates(RowBatch rows) {
-    KeyHasher hasher = new KeyHasher(rows.getSchema());
     // Also without an upsert sink, because one may have been added since the last refresh.
     long maxKeyCount =
         requirements.requiresPairedUpdates() ? Long.MAX_VALUE : MAX_OPEN_UPDATE_COUNT;
-    for (int row = 0; row < rows.getRowCount(); row++) {
-      Operation operation = rows.getOperation(row);
-      if (operation == Operation.UPDATE_BEFORE || !openUpdates.isEmpty()) {
-        openUpdates.addRow(operation, hasher.computeHash(rows, row), maxKeyCount);
-      }
-    }
+    openUpdates.addRows(rows, maxKeyCount);
   }
 
   /**

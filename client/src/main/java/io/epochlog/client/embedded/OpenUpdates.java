@@ -1,6 +1,8 @@
 package io.epochlog.client.embedded;
 
+import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -17,6 +19,17 @@ public final class OpenUpdates {
       keyHashes.add(keyHash);
     } else {
       hasUntrackedKey = true;
+    }
+  }
+
+  /** Is {@link #addRow} for each of {@code rows}. */
+  public void addRows(RowBatch rows, long maxKeyCount) {
+    KeyHasher hasher = new KeyHasher(rows.getSchema());
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      Operation operation = rows.getOperation(row);
+      if (operation == Operation.UPDATE_BEFORE || !isEmpty()) {
+        addRow(operation, hasher.computeHash(rows, row), maxKeyCount);
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.embedded.OpenUpdates;
 import io.epochlog.core.block.BlockDecoder;
 import io.epochlog.core.block.BlockHeader;
 import io.epochlog.core.block.BlockTag;
@@ -27,6 +28,10 @@ final class RowDecoder {
   /** A batch that a large row has grown beyond this size is not kept. */
   private static final long MAX_RETAINED_BATCH_BYTES = 8 << 20;
 
+  /** Bounds the heap of {@link #openUpdates}. A slice with more keys counts as open. */
+  private static final int MAX_OPEN_UPDATE_COUNT = 1 << 18;
+
+  private final OpenUpdates openUpdates = new OpenUpdates();
   private final SinkTaskClient log;
   private final ColumnSelection columns;
   private final Schema schema;
@@ -121,6 +126,11 @@ final class RowDecoder {
       }
     }
     flushRows(consumer);
+    if (!openUpdates.isEmpty()) {
+      throw SinkTaskFailure.createStopped(
+          "epoch %d precedes this upsert sink and ends within an update, so its commit would delete that key; run sink remove --discard-undelivered, and sink add --from latest"
+              .formatted(counts.epoch));
+    }
   }
 
   void flushRows(DecodeStep.RowConsumer consumer) throws SinkException {
@@ -128,6 +138,9 @@ final class RowDecoder {
       return;
     }
     rows.setEpoch(new Epoch(rowsEpoch));
+    if (log.needsUpdateCheck(rowsEpoch)) {
+      openUpdates.addRows(rows, MAX_OPEN_UPDATE_COUNT);
+    }
     boolean isLarge =
         rows.getAllocatedBytes() > Math.min(MAX_RETAINED_BATCH_BYTES, 2 * blockLimitBytes);
     if (isLarge) {

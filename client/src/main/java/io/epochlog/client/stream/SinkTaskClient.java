@@ -45,6 +45,7 @@ public final class SinkTaskClient {
   private final SinkTaskId sinkTaskId;
   private final SharedPolls sharedPolls;
   private final JobSpec job;
+  private final long lastUncheckedUpdateEpoch;
   private volatile @Nullable BlockKey key;
   private long headEpoch = Long.MAX_VALUE;
   private long lastReadableEpoch = -1;
@@ -59,7 +60,12 @@ public final class SinkTaskClient {
 
   /** Creates the client of the sink task {@code sinkTaskId}. */
   public SinkTaskClient(
-      ReaderContext context, SinkTaskId sinkTaskId, SharedPolls sharedPolls, JobSpec job) {
+      ReaderContext context,
+      SinkTaskId sinkTaskId,
+      SharedPolls sharedPolls,
+      JobSpec job,
+      long lastUncheckedUpdateEpoch) {
+    this.lastUncheckedUpdateEpoch = lastUncheckedUpdateEpoch;
     this.job = job;
     this.context = context;
     this.sinkTaskId = sinkTaskId;
@@ -83,6 +89,11 @@ public final class SinkTaskClient {
     } catch (KeyFileException failure) {
       throw SinkTaskFailure.createStopped(String.valueOf(failure.getMessage()));
     }
+  }
+
+  /** Returns whether the stream must stop if {@code epoch} ends within an update. */
+  boolean needsUpdateCheck(long epoch) {
+    return epoch <= lastUncheckedUpdateEpoch;
   }
 
   boolean needsBudget() {

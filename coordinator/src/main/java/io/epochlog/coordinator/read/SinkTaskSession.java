@@ -131,6 +131,8 @@ final class SinkTaskSession {
         .setStore(sink.getClaims().getStore(getRange()))
         .addAllFormerSinks(formerSinks)
         .setAcceptedOrderEpoch(sink.getAcceptedOrderEpoch())
+        .setLastUncheckedUpdateEpoch(
+            log.getChains().getOpenUpdates().findLastUncheckedEpoch(log, sink.getSpec()))
         .setFeatureLevel(featureLevel.getNumber())
         .setRewound(sink.getClaims().getRewindCount() > 0)
         .build();

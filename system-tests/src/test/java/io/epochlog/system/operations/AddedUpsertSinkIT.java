@@ -9,6 +9,7 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.system.TestCluster;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,62 @@ class AddedUpsertSinkIT {
     assertThat(readTable()).isEqualTo("(1,2,kept)");
   }
 
+  @Test
+  void stopsAtAnOpenUpdateThatTheClientHasNotReported() throws Exception {
+    try (LogWriter writer = log.openWriter()) {
+      writer.writeRow(Operation.UPDATE_BEFORE, row -> row.setLong(0, 1).setLong(1, 1));
+      UnaryOperator<StagedCutMessage.Builder> asRelease =
+          StagedCutMessage.Builder::clearLastOpenUpdateSegment;
+      Checkpoint last = log.getInitialCheckpoint();
+      last = commitCut(last, stageRow(writer, Operation.UPDATE_AFTER, 2), asRelease);
+      last = commitCut(last, stageRow(writer, Operation.UPDATE_BEFORE, 2), asRelease);
+
+      assertThat(addSink("retained")).isEmpty();
+      cluster.waitForJob(
+          "the sink has stopped after epoch 1, or has all rows",
+          job ->
+              job.getBacklogRows() == 0
+                  || (job.toString().contains("stopped")
+                      && job.getSinksList().stream()
+                          .allMatch(sink -> sink.getCommittedRows() >= 2)));
+      assertThat(queryTable()).isEqualTo("(1,2,kept)");
+      assertThat(cluster.getJob().toString()).contains("epoch 2 precedes", "--from latest");
+
+      cluster.runCommand("sink", "remove", JOB_NAME, "latest", "--discard-undelivered");
+      assertThat(addSink("latest")).isEmpty();
+      commitCut(last, stageRow(writer, Operation.UPDATE_AFTER, 3), asRelease);
+    }
+
+    assertThat(readTable()).isEqualTo("(1,3,kept)");
+  }
+
+  /** A Flink cut reports no open update for a delete that the pairing operator has intended. */
+  @Test
+  void appliesADeleteThatTheClientHasChecked() throws Exception {
+    try (LogWriter writer = log.openWriter()) {
+      commitCut(
+          log.getInitialCheckpoint(),
+          stageRow(writer, Operation.UPDATE_BEFORE, 1),
+          cut -> cut.setLastOpenUpdateSegment(0));
+    }
+
+    assertThat(addSink("retained")).isEmpty();
+    assertThat(readTable()).isEqualTo("no row");
+  }
+
+  private Checkpoint commitCut(
+      Checkpoint previous, List<StagedCut> cuts, UnaryOperator<StagedCutMessage.Builder> change)
+      throws Exception {
+    byte[] bytes = cuts.getFirst().toBytes();
+    // The first byte is the format version.
+    StagedCutMessage.Builder cut =
+        StagedCutMessage.newBuilder().mergeFrom(bytes, 1, bytes.length - 1);
+    Checkpoint next =
+        log.createCheckpoint(previous, List.of(new StagedCut(change.apply(cut).build())));
+    log.commitCheckpoint(next);
+    return next;
+  }
+
   private static List<StagedCut> stageRow(LogWriter writer, Operation operation, long value)
       throws InterruptedException {
     writer.writeRow(operation, row -> row.setLong(0, 1).setLong(1, value));
@@ -115,6 +173,10 @@ class AddedUpsertSinkIT {
 
   private String readTable() throws SQLException {
     cluster.waitForJob("all rows are delivered", job -> job.getBacklogRows() == 0);
+    return queryTable();
+  }
+
+  private String queryTable() throws SQLException {
     try (Connection connection = postgres.openConnection();
         ResultSet result =
             connection.createStatement().executeQuery("SELECT latest::text FROM latest")) {

@@ -46,7 +46,12 @@ record SinkTask(
         new SinkQuery(
             Schemas.fromMessage(assignment.getJob().getSchema()),
             assignment.getSink().getConnector()),
-        new SinkTaskClient(context, id, sharedPolls, assignment.getJob()));
+        new SinkTaskClient(
+            context,
+            id,
+            sharedPolls,
+            assignment.getJob(),
+            assignment.getLastUncheckedUpdateEpoch()));
   }
 
   GuardedLoop getLoop() {

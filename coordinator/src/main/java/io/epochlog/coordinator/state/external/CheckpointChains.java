@@ -42,7 +42,7 @@ public final class CheckpointChains {
   public CheckpointChains(ChainsRecord stored) {
     prepared = new ArrayList<>(stored.getPreparedList());
     keyMappings = new KeyMappings(stored.getKeyMappings());
-    openUpdates = new OpenUpdateEpochs(stored.getLastOpenUpdateEpoch());
+    openUpdates = new OpenUpdateEpochs(stored);
     stored.getRunsList().forEach(run -> runsById.put(run.getRunId(), run));
   }
 
@@ -52,7 +52,7 @@ public final class CheckpointChains {
         ChainsRecord.newBuilder().addAllPrepared(prepared).addAllRuns(runsById.values());
     KeyMappingRecord mappings = keyMappings.toRecord();
     // Below feature level 0.4 the record has no new field.
-    record.setLastOpenUpdateEpoch(openUpdates.getLastEpoch());
+    openUpdates.writeFields(record);
     return (mappings.getSerializedSize() == 0 ? record : record.setKeyMappings(mappings)).build();
   }
 

@@ -262,6 +262,9 @@ public final class ExternalLog {
       checkKeyMapping(checkpoint);
       recordOpenUpdate(checkpoint, /* isStored= */ false);
     }
+    if (!hasCheckedUpdates(checkpoint)) {
+      chains.getOpenUpdates().addUncheckedEpoch();
+    }
 
     boolean mayMoveKeys =
         checkpoint.getMayMoveKeys()
@@ -309,6 +312,13 @@ public final class ExternalLog {
         .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedCut())) {
       chains.getOpenUpdates().addEpoch(log, checkpoint.getId().getEpoch(), isStored);
     }
+    if (hasCheckedUpdates(checkpoint)) {
+      chains.getOpenUpdates().addCheckedEpoch(checkpoint.getId().getEpoch());
+    }
+  }
+
+  private static boolean hasCheckedUpdates(ExternalCheckpoint checkpoint) {
+    return checkpoint.getSegmentsList().stream().allMatch(cut -> cut.hasLastOpenUpdateSegment());
   }
 
   private void checkKeyMapping(ExternalCheckpoint checkpoint) {

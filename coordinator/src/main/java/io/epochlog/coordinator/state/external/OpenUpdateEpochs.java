@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state.external;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import io.epochlog.coordinator.proto.ChainsRecord;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
@@ -9,6 +10,7 @@ import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.UnprovenRequirement;
 
 /**
  * Keeps upsert sinks from the epochs that end between an UPDATE_BEFORE and its UPDATE_AFTER. Such a
@@ -18,12 +20,42 @@ public final class OpenUpdateEpochs {
   /** The last such epoch that is prepared or committed, or 0. */
   private long lastEpoch;
 
-  OpenUpdateEpochs(long lastEpoch) {
-    this.lastEpoch = lastEpoch;
+  /** The epoch from which {@link #lastEpoch} covers every cut, or 0 if there is none. */
+  private long firstCheckedEpoch;
+
+  OpenUpdateEpochs(ChainsRecord stored) {
+    lastEpoch = stored.getLastOpenUpdateEpoch();
+    firstCheckedEpoch = stored.getFirstCheckedUpdateEpoch();
   }
 
-  long getLastEpoch() {
-    return lastEpoch;
+  void writeFields(ChainsRecord.Builder record) {
+    record.setLastOpenUpdateEpoch(lastEpoch).setFirstCheckedUpdateEpoch(firstCheckedEpoch);
+  }
+
+  /**
+   * Returns the last epoch whose rows the tasks of {@code sink} must check, or 0. Those epochs
+   * precede the job's upsert sinks, and have no record here.
+   */
+  public long findLastUncheckedEpoch(LogState log, SinkSpec sink) {
+    long epoch =
+        log.getSpec().getUnprovenRequirementsList().stream()
+            .filter(
+                unproven ->
+                    isUpsert(sink) && unproven.getName().equals(KeyOrderChecks.PAIRED_UPDATES))
+            .mapToLong(UnprovenRequirement::getLastEpoch)
+            .findAny()
+            .orElse(0);
+    return firstCheckedEpoch == 0 ? epoch : Math.min(epoch, firstCheckedEpoch - 1);
+  }
+
+  /** Records an epoch whose cuts all state whether they end within an update. */
+  void addCheckedEpoch(long epoch) {
+    firstCheckedEpoch = firstCheckedEpoch == 0 ? epoch : firstCheckedEpoch;
+  }
+
+  /** Records the commit of a cut that does not state it. */
+  void addUncheckedEpoch() {
+    firstCheckedEpoch = 0;
   }
 
   /** Refuses an upsert sink that would read such an epoch from {@code start}. */
