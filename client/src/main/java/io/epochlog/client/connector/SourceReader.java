@@ -28,6 +28,14 @@ public interface SourceReader extends AutoCloseable {
    */
   default void setInputListener(Runnable listener) {}
 
+  /**
+   * Returns whether the last poll left input unread until a pending request ends, at which the
+   * reader runs the input listener. That call is then never deferred to collect more rows.
+   */
+  default boolean hasBlockedInput() {
+    return false;
+  }
+
   /** Returns, by split id, the offset that follows the rows appended so far. */
   Map<String, ByteString> getOffsets();
 

@@ -422,7 +422,10 @@ final class ActorScheduler {
       case MORE_AVAILABLE -> makeReady(actor);
       case TRICKLING ->
           suspendActor(actor, PollState.SLEEPING, options.minPollInterval().toNanos());
-      case DRAINED -> {
+      case DRAINED, BLOCKED -> {
+        if (result.outcome() == PollOutcome.BLOCKED) {
+          actor.renewEarlyWake();
+        }
         ScheduledActor.RateSample sample = actor.takeRateSample(getElapsedNanos());
         readyActors.recordRate(actor, sample);
         suspendActor(actor, PollState.SLEEPING, actor.computeSleepNanos(sample, options));

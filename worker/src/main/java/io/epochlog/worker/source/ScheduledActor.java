@@ -87,9 +87,14 @@ final class ScheduledActor {
     if (byteCount == 0 && !inputAnnounced && !wokenEarly) {
       earlyWakeCount = 0;
     } else if (byteCount == 0 && nowNanos - pollStartNanos >= MIN_WORKING_POLL_NANOS) {
-      earlyWakeCount = Math.max(0, earlyWakeCount - 1);
+      renewEarlyWake();
     }
     wokenEarly = false;
+  }
+
+  /** Lets the next announcement end the actor's sleep. */
+  void renewEarlyWake() {
+    earlyWakeCount = Math.max(0, earlyWakeCount - 1);
   }
 
   /** Returns whether announced input ends the actor's sleep, and counts it if so. */

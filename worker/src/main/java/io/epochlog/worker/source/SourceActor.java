@@ -36,6 +36,8 @@ final class SourceActor {
     /** The source keeps returning a few rows at a time. */
     TRICKLING,
     DRAINED,
+    /** Like {@link #DRAINED}, but {@link SourceReader#hasBlockedInput} is true. */
+    BLOCKED,
     FAILED,
     ENDED
   }

@@ -80,7 +80,7 @@ final class SourcePoll {
       if (addedCount < 0) {
         throw new InvalidRowException("pollRows removed rows that an earlier call had appended");
       } else if (addedCount == 0) {
-        outcome = PollOutcome.DRAINED;
+        outcome = current.hasBlockedInput() ? PollOutcome.BLOCKED : PollOutcome.DRAINED;
       } else if (addedCount < SMALL_POLL_ROW_COUNT && ++smallPollCount == MAX_SMALL_POLL_COUNT) {
         outcome = byteCount < maxBytes / 2 ? PollOutcome.TRICKLING : PollOutcome.MORE_AVAILABLE;
         break;

@@ -28,6 +28,7 @@ final class ScriptedSource implements Source, SourceFactory {
   long firstSplitFactor = 1;
 
   boolean bounded;
+  boolean hasBlockedInput;
   boolean canAddSplits;
   int maxRowsPerPoll = Integer.MAX_VALUE;
   List<SplitError> errors = List.of();
@@ -110,6 +111,11 @@ final class ScriptedSource implements Source, SourceFactory {
         }
       }
       afterPoll.accept(output);
+    }
+
+    @Override
+    public boolean hasBlockedInput() {
+      return hasBlockedInput;
     }
 
     @Override

@@ -156,6 +156,22 @@ class SourcePollingTest {
   }
 
   @Test
+  void pollsAtEveryAnnouncementWhileInputIsBlocked() {
+    source.hasBlockedInput = true;
+    fixture.startGeneration(1, 1);
+    fixture.runForMillis(10_000);
+    assertThat(source.pollCount).as("polls without an announcement").isLessThan(35);
+
+    for (int reply = 0; reply < 100; reply++) {
+      int pollCount = source.pollCount;
+      source.rowsPerSplit++;
+      source.inputListener.run();
+      fixture.runForMillis(1);
+      assertThat(source.pollCount).as("polls after reply %d", reply).isGreaterThan(pollCount);
+    }
+  }
+
+  @Test
   void pollsRarelyIfEveryEmptyPollAnnouncesInput() {
     source.afterPoll = _ -> source.inputListener.run();
     fixture.startGeneration(1, 1);

@@ -59,6 +59,11 @@ final class KafkaSourceReader implements SourceReader {
   }
 
   @Override
+  public boolean hasBlockedInput() {
+    return partitions.stream().anyMatch(PartitionReader::isBlocked);
+  }
+
+  @Override
   public Map<String, ByteString> getOffsets() {
     Map<String, ByteString> offsets = Maps.newLinkedHashMapWithExpectedSize(partitions.size());
     partitions.forEach(partition -> offsets.put(partition.getSplitId(), partition.getOffset()));

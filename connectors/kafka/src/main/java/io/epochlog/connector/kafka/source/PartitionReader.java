@@ -74,6 +74,7 @@ final class PartitionReader {
 
   private int recordIndex;
   private boolean followsNewGap;
+  private boolean blocked;
   private @Nullable SplitError rejection;
   private long rejectionNanos;
   private long rejectedOffset;
@@ -133,6 +134,11 @@ final class PartitionReader {
     return encodedOffset;
   }
 
+  /** Returns whether the next record waits for a request, such as its backup or its schema. */
+  boolean isBlocked() {
+    return blocked;
+  }
+
   boolean isFinished() {
     return position.offset() >= endOffset && letters.isEmpty();
   }
@@ -164,6 +170,7 @@ final class PartitionReader {
       long valueBytesLimit,
       long maxInputBytes,
       Runnable inputListener) {
+    blocked = false;
     if (letters.removePublishedOffsets()) {
       encodedOffset = null;
     }
@@ -324,6 +331,7 @@ final class PartitionReader {
                 describeRecord(chunk) + ": " + e.getMessage(), /* inputRejected= */ false);
         suspendFetches();
       }
+      blocked = queue != null;
       e.runAtRetry(inputListener);
     }
     if (recordIndex > firstIndex) {

@@ -82,6 +82,20 @@ class DeadLetterTest {
   }
 
   @Test
+  void reportsBlockedInputOnlyWhileARecordWaitsForItsBackup() throws Exception {
+    topic.sendValues(0, List.of("invalid", SourceJob.formatRow(1, 1)));
+    try (SourceJob job = submitJob()) {
+      SourceDriver driver = job.resumeJob();
+      driver.pollUntil("blocked input", 1, () -> driver.getReader().hasBlockedInput());
+      assertThat(driver.getLongs(0)).isEmpty();
+
+      driver.pollRows(1);
+
+      assertThat(driver.getReader().hasBlockedInput()).isFalse();
+    }
+  }
+
+  @Test
   void restoresABackupOfAJobThatMapsFields() throws Exception {
     setup.setOption("fields.id", "event_id");
     topic.sendValues(0, List.of("invalid", "{\"event_id\": 1, \"v\": 1}"));
