@@ -8,7 +8,7 @@
 
 **Cost.** One more round trip for each fetch of a job that needs key order; it is not timed. A job whose producers ran during the increase gets a barrier less often. A partition without a leader gives an unknown sum, which counts as behind until the fetcher's next records replace it.
 
-**Open.** The barrier covers all topics, but only the sums of a topic that has gained partitions are compared. Another topic that is busy is always behind, so comparing its sums would stop ordinary jobs. Comparing keys reads the whole history, and misses deleted records. Neither was built. A barrier for a subset of the splits would be exact within each topic. `OrderBarrierTest.addsNoBarrierIfAnotherTopicHasOvertakenARecord` is the expected failure.
+**Several topics** need [another check](barrier-covers-other-topics.md).
 
 **Tests.** `KeyPlacementTest.addsNoBarrierIfAnUnfetchedRecordWasOvertaken` and `refusesTheSourceCheckIfAnOvertakenRecordMatchesTheNewCount`.
 

@@ -2,7 +2,10 @@ package io.epochlog.connector.kafka.source;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.connector.kafka.source.keyorder.OvertakenKeys;
+import io.epochlog.connector.kafka.source.keyorder.OvertakenKeys.TopicUpdate;
 import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import io.epochlog.connector.kafka.source.keyorder.SharedKeys;
@@ -12,9 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks, for a command, that a job's topics can meet what its sinks require. */
 record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement> requirements) {
+  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
+
   /** Throws {@link InvalidOptionException} if they cannot. */
   void checkTopics() throws IOException {
     InputCheck present = omitRetiredTopics();
@@ -36,6 +43,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
       }
     }
     omitRetiredTopics().checkMetadata();
+    checkBarrier(previous);
     for (KafkaOptions topic : topics) {
       if (!previous.containsKey(topic.topic())) {
         for (KafkaOptions existing : topics) {
@@ -44,6 +52,35 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
           }
         }
       }
+    }
+  }
+
+  /**
+   * The barrier of a partition increase covers all topics, but the increase orders only its own.
+   */
+  private void checkBarrier(Map<String, KafkaOptions> previous) throws IOException {
+    List<TopicUpdate> updates =
+        topics.stream()
+            .filter(topic -> previous.containsKey(topic.topic()))
+            .map(topic -> new TopicUpdate(previous.getOrDefault(topic.topic(), topic), topic))
+            .toList();
+    int partitionCount = topics.stream().mapToInt(KafkaOptions::getPartitionCount).sum();
+    if (updates.size() < 2
+        || updates.stream().noneMatch(TopicUpdate::gainsPartitions)
+        || updates.stream().noneMatch(TopicUpdate::recordsSavedOffsets)
+        || !new TopicGuard(topics.getFirst(), requirements, schema).needsKeyOrder()
+        || topics.getFirst().acceptedOrderPartitionCount() == partitionCount) {
+      return;
+    }
+
+    Optional<String> conflict =
+        new OvertakenKeys(updates, schema)
+            .findConflict(key -> NOTICES.info("This key is in two topics or partitions: {}", key));
+    if (conflict.isPresent()) {
+      throw new InvalidOptionException(
+          KafkaOptions.PARTITIONS,
+          "an unread record may be older than its key's saved row from another topic or partition: %s; set %s: %d in the source, and reload any keys that producers have moved there once the job has caught up"
+              .formatted(conflict.orElseThrow(), KafkaOptions.ACCEPT_ORDER, partitionCount));
     }
   }
 

@@ -40,6 +40,7 @@ public record KafkaOptions(
     Duration timeout,
     int declaredPartitionCount,
     KeyOrderCheck keyOrderCheck,
+    long acceptedOrderPartitionCount,
     boolean checksHistory,
     long deleteRetentionMillis,
     DeadLetterOptions deadLetters,
@@ -48,6 +49,7 @@ public record KafkaOptions(
     TopicState state) {
   static final String PARTITIONS = "partitions";
   static final String KEY_ORDER_CHECK = "key_order_check";
+  static final String ACCEPT_ORDER = "accept_order";
   static final String TOPIC_COUNT = "topic_count";
   static final String CORRECTIONS_DIRECTORY = "corrections_directory";
   static final String DEFAULT_CORRECTIONS_ROOT = "corrections";
@@ -104,6 +106,7 @@ public record KafkaOptions(
         timeout,
         (int) options.getLong(PARTITIONS, 0, 0, Integer.MAX_VALUE),
         options.getEnum(KEY_ORDER_CHECK, KeyOrderCheck.AUTO),
+        options.getLong(ACCEPT_ORDER, 0),
         options.getBoolean("check_history", true),
         options
             .getDuration("delete_retention", Duration.ofMillis(CleanupConfig.UNKNOWN_RETENTION))

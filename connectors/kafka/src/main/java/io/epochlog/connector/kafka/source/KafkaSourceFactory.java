@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -112,6 +113,15 @@ public final class KafkaSourceFactory implements SourceFactory {
               return update.options();
             });
     boolean hasBarrier = updates.values().stream().anyMatch(SourceUpdate::orderBarrier);
+    for (String topic : storedTopics.names()) {
+      // One topic's barrier would hide the moved keys of another that was behind at its increase.
+      SourceUpdate update = Objects.requireNonNull(updates.get(topic));
+      hasBarrier &=
+          update.orderBarrier()
+              || KafkaOptions.parse(update.options()).getPartitionCount()
+                  <= KafkaOptions.parse(topics.selectOptions(current.options(), topic))
+                      .getPartitionCount();
+    }
     if (hasBarrier) {
       merged =
           topics.resolveOptions(

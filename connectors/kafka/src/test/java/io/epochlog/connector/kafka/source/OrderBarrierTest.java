@@ -12,7 +12,6 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
@@ -216,20 +215,60 @@ class OrderBarrierTest {
     }
   }
 
+  /** Key 1 is saved from {@code savedSplit}, and {@code unreadId} is unread in another split. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 2, 1, false, the number of such keys is 1",
+    "2, 1, 1, false, the number of such keys is 1",
+    "2, 3, 1, false, the number of such keys is 1",
+    "1, 2, 1, true, Kafka may have removed",
+    "1, 2, 7, false, ''",
+    "2, 3, 7, false, ''"
+  })
+  void refusesABarrierIfAnotherTopicHasOvertakenARecord(
+      int savedSplit, int unreadSplit, long unreadId, boolean deletesRecords, String expectedError)
+      throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 2)) {
+      List<KafkaTopic> topics = List.of(topic, other);
+      setup.setOption("topic", topic.getName(), other.getName());
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        topics.get(unreadSplit / 2).sendValues(unreadSplit % 2, List.of(formatRow(unreadId, 1)));
+        topics.get(savedSplit / 2).sendValues(savedSplit % 2, List.of(formatRow(1, 2)));
+        job.resumeSplit((savedSplit < 2 ? "" : other.getName() + ":") + savedSplit % 2).pollRows(1);
+        if (deletesRecords) {
+          topic.deleteRecords(1, 1);
+        }
+        topic.addPartitions(3);
+        topics.get(savedSplit / 2).sendValues(savedSplit < 2 ? 2 : 0, List.of(formatRow(1, 3)));
+        ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
+
+        // The value of an earlier increase accepts nothing.
+        setup.setOption("partitions", "3").setOption("accept_order", "4");
+        assertThat(job.updateJob(setup).orderBarrier()).isTrue();
+
+        if (!expectedError.isEmpty()) {
+          assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
+              .hasMessageContainingAll(expectedError, "accept_order: 5");
+          job.updateJob(setup.setOption("accept_order", "5"));
+        }
+        job.createSource().checkUpdatedInput(previous);
+      }
+    }
+  }
+
   @Test
-  void addsNoBarrierIfAnotherTopicHasOvertakenARecord() throws Exception {
+  void addsNoBarrierIfOneOfTwoTopicsWasBehindAtItsIncrease() throws Exception {
     try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
       setup.setOption("topic", topic.getName(), other.getName());
       try (SourceJob job = submitJob(KEY_ORDER)) {
-        other.sendValues(0, List.of(formatRow(1, 1)));
+        sendRow(0, 1, 1);
         sendRow(1, 1, 2);
         job.resumeSplit(1).pollRows(1);
         topic.addPartitions(3);
+        other.addPartitions(2);
+        setup.setOption("partitions", "3").setOption("partitions." + other.getName(), "2");
 
-        boolean hasBarrier = job.updateJob(setup.setOption("partitions", "3")).orderBarrier();
-
-        ExpectedFailure.assertFailsWith(
-            "barrier", () -> assertThat(hasBarrier).as("barrier").isFalse());
+        assertThat(job.updateJob(setup).orderBarrier()).isFalse();
       }
     }
   }

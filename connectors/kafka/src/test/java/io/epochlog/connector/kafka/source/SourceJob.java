@@ -63,8 +63,12 @@ final class SourceJob implements AutoCloseable {
 
   /** Starts a new source that reads one partition, as on another worker. */
   SourceDriver resumeSplit(int partition) {
+    return resumeSplit(Integer.toString(partition));
+  }
+
+  SourceDriver resumeSplit(String splitId) {
     close();
-    return startDriver(List.of(Integer.toString(partition)));
+    return startDriver(List.of(splitId));
   }
 
   /** The source sees the offsets after each poll as a checkpoint. */

@@ -20,7 +20,7 @@ import java.util.stream.LongStream;
  */
 public final class SharedKeys {
   /** Bounds the heap, at one hash for each row. */
-  private static final long MAX_RECORD_COUNT = 4_000_000;
+  static final long MAX_RECORD_COUNT = 4_000_000;
 
   private SharedKeys() {}
 
@@ -89,8 +89,7 @@ public final class SharedKeys {
   }
 
   /** Compaction removes a key only after its tombstone. */
-  private static boolean mayLackKeys(KafkaOptions topic, List<Long> firstOffsets)
-      throws IOException {
+  static boolean mayLackKeys(KafkaOptions topic, List<Long> firstOffsets) throws IOException {
     return topic.state().baseline().getLossCount() > 0
         || TopicAdmin.runQuery(
             topic,
