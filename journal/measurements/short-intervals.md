@@ -28,3 +28,5 @@ Three alternating runs with 35 s of warm-up and 12 s measured, on the same idle 
 | `9da30c67` | 673k, 602k, 588k | 1,297, 2,353, 1,338 | 25, 530, 32 |
 
 Freshness was worse in every pair. On another machine, two rounds of 6 s did not reproduce that: 713k and 655k for the release, and 652k and 675k now, with a p99 of 1,154 to 1,180 ms. Without `SharedFrames` those rounds reached 791k and 787k, and without adjacent sink tasks 745k and 740k. But only changing the benchmark's own poll interval gave 760k and 739k, and the order of the variants was fixed, so the cause is not established.
+
+Three later pairs, on eight reserved cores without retention, show no regression. The release reached 1,070k, 902k and 779k rows per core-second, with a freshness p99 of 1,147, 1,173 and 1,211 ms. `2bd59985` reached 953k, 882k and 903k, with 1,176, 1,185 and 1,206 ms. In a profile, `SharedFrames` and all that it calls take 25 of 2,180 ms a second, so it stays.

@@ -47,7 +47,9 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
   void writeRows(RowBatch rows) throws SinkException;
 
   /**
-   * Commits the written rows durably, together with {@code updates}, or neither.
+   * Commits the written rows durably, together with {@code updates}. After a failure, each vnode
+   * has both its rows and its update, or neither. Some vnodes may have committed without the
+   * others, unless the sink's {@link CombiningRule} merges changes across vnodes.
    *
    * @param updates one for each vnode that got rows, in ascending vnode order
    * @throws SinkException of kind {@code FENCED} if a vnode's generation is not the claim's or its
