@@ -32,4 +32,20 @@ One run each, at 200,000 rows/s, on eight cores of a loaded machine. Lag is the 
 | 1 | 125,000 | 7.0 | 88% | 3.4 s, 3.7 s |
 | 2 | 90,000 | 9.3 | 83% | 143 ms, 322 ms |
 
-Both miss a freshness p99 of 150 ms. The script has not been tuned. For each key it calls `HMGET`, `acl_check_cmd` and `HSET`, and builds three tables. At a 50 ms interval it also compares and writes a progress entry for about every second key.
+Both miss a freshness p99 of 150 ms. For each key, that first script calls `HMGET`, `acl_check_cmd` and `HSET`, and builds three tables. At a 50 ms interval it also compares and writes a progress entry for about every second key.
+
+## A cheaper script
+
+Variants ran alternately, six times each, against Valkey 9.1 with an append-only file. Each script had a count and a sum for 128 skewed keys of 64 vnodes.
+
+| Variant | µs a key |
+|---|---|
+| The first script | 11.7 to 15.7 |
+| One script count for each connection instead of comparing its progress entries, and one table for each key | 9.9 to 11.8 |
+| The same, with `HINCRBY` for counts and integer sums | 6.5 to 8.9 |
+
+I expected 40% from the second row, and got 15%. The profile is flat: a call from Lua costs 1.5 to 2 µs with its reply, and `acl_check_cmd` only 0.3. That row also writes unchanged fields again, so the append-only file grows faster for `min`, `max` and wide upserts.
+
+`HINCRBY` can fail after earlier writes. The script then subtracts what it has added, and takes the general path, which adds beyond 64 bits or names the cause. `HINCRBY` does not tell a new field from a zero. So if the general path fails too, a zero and a missing field of that script's keys can be exchanged until the retry succeeds. Reading each key first would cost the whole gain.
+
+Without Lua, `WATCH`, `HMGET` and a `MULTI` of `HSET` took 4.4 to 5.7 µs of the server's CPU time, against 5.2 to 6.5 for a bare `HINCRBY` script in the same runs. That would also speed up `last` and upserts. It was not built, because `EXEC` can apply only some of its commands, as after a change of the ACL.

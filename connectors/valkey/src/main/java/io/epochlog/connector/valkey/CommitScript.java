@@ -2,7 +2,6 @@ package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
@@ -28,13 +27,16 @@ final class CommitScript {
   private static final int ARRAY_TAG = 0xdd;
 
   /** Replaces the progress entry of {@code vnode}, which thereby advances by {@code rowCount}. */
-  record EntryUpdate(String vnode, String expectedEntry, String nextEntry, long rowCount) {}
+  record EntryUpdate(String vnode, String nextEntry, long rowCount) {}
 
   private final ValkeyOptions options;
   private final List<String> keys;
   private final byte[] columnDefinitions;
+  private final String token;
+  private long scriptCount;
 
-  CommitScript(ValkeyOptions options, SinkClaim claim, String statesKey) {
+  CommitScript(ValkeyOptions options, SinkClaim claim, String token, String statesKey) {
+    this.token = token;
     this.options = options;
     KeySpace keySpace = options.keySpace();
     List<String> fieldNames = new ArrayList<>();
@@ -95,17 +97,14 @@ final class CommitScript {
                 List.of(
                     options.keySpace().prefix(),
                     options.aggregation().isPresent() ? "merge" : "upsert",
-                    Long.toString(rowCount))));
+                    Long.toString(rowCount),
+                    token,
+                    Long.toString(scriptCount))));
     arguments.add(columnDefinitions);
-    arguments.add(
-        packValues(
-            Lists.transform(updates, EntryUpdate::vnode),
-            Lists.transform(updates, EntryUpdate::expectedEntry),
-            progressFields,
-            states,
-            selection.movedKeys(),
-            changes));
-    return Script.COMMIT.runScript(client, keys, arguments).equals(1L);
+    arguments.add(packValues(progressFields, states, selection.movedKeys(), changes));
+    boolean isCommitted = Script.COMMIT.runScript(client, keys, arguments).equals(1L);
+    scriptCount += isCommitted ? 1 : 0;
+    return isCommitted;
   }
 
   /** Returns a key of {@code MERGE_FUNCTIONS} in {@code merge.lua}. */

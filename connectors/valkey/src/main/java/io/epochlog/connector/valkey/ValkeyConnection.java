@@ -63,7 +63,8 @@ final class ValkeyConnection implements SinkConnection {
     encoder = new ChangeEncoder(options);
     progressKey = options.keySpace().formatProgressKey(claim.sinkId().toString());
     commitScript =
-        new CommitScript(options, claim, filter == null ? progressKey : filter.getStatesKey());
+        new CommitScript(
+            options, claim, token, filter == null ? progressKey : filter.getStatesKey());
   }
 
   /** Returns the stored progress of each of {@code vnodes}, which can be missing. */
@@ -108,7 +109,11 @@ final class ValkeyConnection implements SinkConnection {
           }
           for (List<VnodeProgress> part : Lists.partition(initial, SCRIPT_ITEM_COUNT)) {
             List<String> arguments =
-                new ArrayList<>(List.of(Long.toString(claim.generation().value()), token));
+                new ArrayList<>(
+                    List.of(
+                        Long.toString(claim.generation().value()),
+                        token,
+                        Boolean.toString(!progress.isEmpty())));
             for (VnodeProgress start : part) {
               Collections.addAll(
                   arguments,
@@ -248,7 +253,6 @@ final class ValkeyConnection implements SinkConnection {
       entries.add(
           new CommitScript.EntryUpdate(
               Integer.toString(next.vnode()),
-              formatEntry(previous),
               formatEntry(next),
               next.nextSequence() - previous.nextSequence()));
       for (Change change : buffer.readChanges(next.vnode())) {

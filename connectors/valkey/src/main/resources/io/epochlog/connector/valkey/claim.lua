@@ -1,16 +1,23 @@
 -- Makes a connection the owner of vnodes, and returns their entries, or false for a missing one.
--- KEYS: the progress hash, whose entries are "GENERATION TOKEN EPOCH NEXT_SEQUENCE".
--- ARGV: generation, token, and for each vnode its number and its initial "EPOCH NEXT_SEQUENCE" or "".
+-- KEYS: the progress hash, whose entries are "GENERATION TOKEN EPOCH NEXT_SEQUENCE". Its field
+-- "owner:TOKEN" counts the commit scripts of a connection that still owns all its vnodes.
+-- ARGV: generation, token, whether earlier calls of the connection have claimed vnodes,
+-- and for each vnode its number and its initial "EPOCH NEXT_SEQUENCE" or "".
 if redis.call('HEXISTS', KEYS[1], 'fenced') == 1 then
   return redis.error_reply('FENCED the sink was removed, or another sink has taken over its keys')
 end
-local entries, initial_sequences, fields = {}, {}, {}
-for index = 3, #ARGV, 2 do
+local owner_field = 'owner:' .. ARGV[2]
+if ARGV[3] == 'true' and redis.call('HEXISTS', KEYS[1], owner_field) == 0 then
+  return redis.error_reply('FENCED another connection has claimed a vnode during this claim')
+end
+local entries, initial_sequences, fields, previous_tokens = {}, {}, {owner_field, '0'}, {}
+for index = 4, #ARGV, 2 do
   local vnode, position = ARGV[index], ARGV[index + 1]
   local stored = redis.call('HGET', KEYS[1], vnode)
   if stored then
-    local generation
-    generation, position = string.match(stored, '^(%d+) %S+ (.*)$')
+    local generation, token
+    generation, token, position = string.match(stored, '^(%d+) (%S+) (.*)$')
+    previous_tokens[token] = true
     if tonumber(generation) > tonumber(ARGV[1]) then
       return redis.error_reply('FENCED generation ' .. generation .. ' has claimed vnode ' .. vnode)
     end
@@ -24,12 +31,13 @@ for index = 3, #ARGV, 2 do
     fields[#fields + 1] = entry
   end
 end
-if not redis.acl_check_cmd('HINCRBY', KEYS[1], 'sequence_sum', '0') then
-  return redis.error_reply('NOPERM the user may not run HINCRBY on ' .. KEYS[1])
+for _, command in ipairs({'HINCRBY', 'HSET', 'HDEL'}) do
+  if not redis.acl_check_cmd(command, KEYS[1], 'sequence_sum', '0') then
+    return redis.error_reply('NOPERM the user may not run ' .. command .. ' on ' .. KEYS[1])
+  end
 end
-if #fields > 0 then
-  redis.call('HSET', KEYS[1], unpack(fields))
-end
+for token in pairs(previous_tokens) do redis.call('HDEL', KEYS[1], 'owner:' .. token) end
+redis.call('HSET', KEYS[1], unpack(fields))
 for _, sequence in ipairs(initial_sequences) do
   redis.call('HINCRBY', KEYS[1], 'sequence_sum', sequence)
 end

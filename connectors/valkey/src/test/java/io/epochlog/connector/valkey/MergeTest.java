@@ -113,6 +113,28 @@ class MergeTest extends ValkeyFixture {
   }
 
   @Test
+  void addsEachChangeOnceIfALaterSumOverflowsInTheServer() throws Exception {
+    SinkDriver driver = openDriver(createGroupedOptions(SUM, SUM), createSchema("int64", "int64"));
+    driver
+        .addRow(0, "old", 3, 0)
+        .addRow(0, "zero", 0, 0)
+        .addRow(0, "large", 1, Long.MAX_VALUE)
+        .commitRows();
+    driver
+        .addRow(0, "old", 1, -2)
+        .addRow(0, "zero", 0, null)
+        .addRow(0, "new", 5, null)
+        .addRow(0, "old", 1, 7)
+        .addRow(0, "large", 1, 1)
+        .commitRows();
+    Jedis client = openClient();
+    assertThat(client.hmget("card:old", "v0", "v1")).containsExactly("5", "5");
+    assertThat(client.hmget("card:zero", "v0", "v1")).containsExactly("0", "0");
+    assertThat(client.hmget("card:new", "v0", "v1")).containsExactly("5", null);
+    assertThat(client.hmget("card:large", "v0", "v1")).containsExactly("2", "9223372036854775808");
+  }
+
+  @Test
   void escapesSeparatorsInKeys() throws Exception {
     Schema schema = new Schema(createSchema("string", "int64").columns(), List.of("id", "v0"));
     openDriver(createUpsertOptions(), schema)

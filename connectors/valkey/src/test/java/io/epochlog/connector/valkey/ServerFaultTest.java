@@ -17,6 +17,7 @@ import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.ValkeyServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +52,19 @@ class ServerFaultTest extends ValkeyFixture {
         REJECTED,
         "NOPERM",
         client -> client.aclSetUser("default", "allkeys"));
+  }
+
+  @Test
+  void refusesCommitAfterTheProgressHasReturnedToAnEarlierState() throws Exception {
+    Jedis client = openClient();
+    SinkDriver driver = openSumDriver();
+    String progressKey = client.keys("epochlog:*progress*").iterator().next();
+    Map<String, String> earlier = client.hgetAll(progressKey);
+    driver.addRow(0, "a", 1).commitRows();
+    client.hset(progressKey, earlier);
+    assertFailure(
+        SinkException.Kind.FENCED, "writes were lost", driver.addRow(1, "b", 1)::commitRows);
+    assertThat(client.exists("card:b")).isFalse();
   }
 
   @Test
