@@ -2,11 +2,23 @@ package io.epochlog.worker.combine;
 
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
 
 /**
  * One column outside the key, for all entries of a {@link ChangeTable}. An entry starts as null.
  */
 sealed interface CombinedColumn permits SumColumn, ValueColumn {
+  /** Returns true only if rows {@code [fromRow, toRow)} have no null and no retraction. */
+  static boolean addsEveryValue(
+      ColumnVector values, byte[] operationCodes, int fromRow, int toRow) {
+    for (int row = fromRow; row < toRow; row++) {
+      if (values.isNull(row) || Operation.isRetraction(operationCodes[row])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void growCapacity(int entryCapacity);
 
   /**

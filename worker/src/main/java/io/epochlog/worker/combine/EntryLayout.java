@@ -16,16 +16,7 @@ sealed interface EntryLayout permits EntryLayout.OnePerKey, UpsertLayout {
   record OnePerKey(EntryPositions positions) implements EntryLayout {
     @Override
     public void assignEntries(RowBatch rows, int[] entries, int fromRow, int toRow) {
-      long epoch = rows.getEpoch().value();
-      for (int row = fromRow; row < toRow; row++) {
-        int entry = entries[row];
-        if (entry == positions.getEntryCount()) {
-          positions.addEntry();
-        } else {
-          positions.recordRepeat(entry, rows.getSequence(row));
-        }
-        positions.setPosition(entry, rows.getOperationCodes()[row], epoch, rows.getSequence(row));
-      }
+      positions.recordRows(rows, entries, fromRow, toRow);
     }
 
     @Override

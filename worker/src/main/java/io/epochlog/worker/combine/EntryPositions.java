@@ -38,8 +38,60 @@ final class EntryPositions {
   }
 
   void addEntry() {
-    if (++entryCount > capacity) {
-      capacity = KeyIndex.computeCapacity(entryCount);
+    setEntryCount(entryCount + 1);
+  }
+
+  /**
+   * Makes each row the last of its element of {@code entries}, where new entries are consecutive.
+   */
+  void recordRows(RowBatch rows, int[] entries, int fromRow, int toRow) {
+    int nextEntry = entryCount;
+    int lastEntry = entryCount - 1;
+    int codeDifference = 0;
+    byte[] codes = rows.getOperationCodes();
+    for (int row = fromRow; row < toRow; row++) {
+      lastEntry = Math.max(lastEntry, entries[row]);
+      codeDifference |= codes[row] ^ codes[fromRow];
+    }
+    setEntryCount(lastEntry + 1);
+    recordSequences(rows.getSequences(), entries, fromRow, toRow, nextEntry);
+    epochs.fillValues(entries, fromRow, toRow, rows.getEpoch().value());
+    if (codeDifference == 0 && fromRow < toRow) {
+      operationCodes.fillValues(entries, fromRow, toRow, codes[fromRow]);
+    }
+    for (int row = fromRow; codeDifference != 0 && row < toRow; row++) {
+      operationCodes.setValue(entries[row], codes[row]);
+    }
+  }
+
+  /** Has no branch on a loaded value, so that the cache misses of many rows overlap. */
+  private void recordSequences(
+      long[] rowSequences, int[] entries, int fromRow, int toRow, int firstNewEntry) {
+    int nextEntry = firstNewEntry;
+    long repeatCount = 0;
+    for (int row = fromRow; row < toRow; row++) {
+      int repeatBit = (entries[row] - nextEntry) >>> (Integer.SIZE - 1);
+      nextEntry += 1 - repeatBit;
+      repeatCount +=
+          repeatBit
+              & countDistantRepeat(
+                  sequences.replaceValue(entries[row], rowSequences[row]), rowSequences[row]);
+    }
+    distantRepeatCount += repeatCount;
+  }
+
+  /**
+   * Returns 1 if {@code previous} is in the older half of the rows before {@code sequence}, or 0.
+   */
+  private long countDistantRepeat(long previous, long sequence) {
+    return (previous - firstSequence - (sequence - previous)) >>> (Long.SIZE - 1);
+  }
+
+  private void setEntryCount(int count) {
+    entryCount = count;
+    if (entryCount > capacity) {
+      // Most tables of a sink that keeps up get no further rows.
+      capacity = capacity == 0 ? entryCount : KeyIndex.computeCapacity(entryCount);
       arrays.forEach(array -> array.growCapacity(capacity));
     }
   }
@@ -48,8 +100,7 @@ final class EntryPositions {
    * Records that the row at {@code sequence} has the key whose previous row is in {@code entry}.
    */
   void recordRepeat(int entry, long sequence) {
-    long previous = sequences.getValue(entry);
-    distantRepeatCount += sequence - previous > previous - firstSequence ? 1 : 0;
+    distantRepeatCount += countDistantRepeat(sequences.getValue(entry), sequence);
   }
 
   long getDistantRepeatCount() {

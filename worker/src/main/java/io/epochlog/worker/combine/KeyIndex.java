@@ -10,6 +10,8 @@ final class KeyIndex {
   static final int NUMBER_BITS = 24;
   static final int NUMBER_MASK = (1 << NUMBER_BITS) - 1;
 
+  private static final int SMALL_CAPACITY = 256;
+
   /** The words of every key, or 0 if a column has a variable width. */
   private final int fixedWordCount;
 
@@ -32,7 +34,7 @@ final class KeyIndex {
    * little.
    */
   static int computeCapacity(int size) {
-    return size + Math.max(size / 8, Math.min(size, 256));
+    return size + Math.max(size / 8, Math.min(size, SMALL_CAPACITY));
   }
 
   int getKeyCount() {
@@ -44,10 +46,58 @@ final class KeyIndex {
    * keys.
    */
   void numberKeys(KeyedRows keys, int fromRow, int toRow) {
-    for (int row = fromRow; row < toRow; row++) {
-      keys.entries[row] =
-          findOrAddKey(keys.words, keys.offsets[row], keys.offsets[row + 1], keys.hashes[row]);
+    if (keyCount == 0) {
+      reserveKeys(keys, fromRow, Math.min(toRow - fromRow, SMALL_CAPACITY));
+      Arrays.fill(keys.entries, fromRow, toRow, -1);
+    } else {
+      findCandidates(keys, fromRow, toRow);
     }
+    for (int row = fromRow; row < toRow; row++) {
+      int key = keys.entries[row];
+      int start = keys.offsets[row];
+      int end = keys.offsets[row + 1];
+      if (key < 0 || !isEqual(key, keys.words, start, end)) {
+        keys.entries[row] = findOrAddKey(keys.words, start, end, keys.hashes[row]);
+      }
+    }
+  }
+
+  /**
+   * Sets {@code keys.entries} to a key with each row's tag and first word, or to -1. The first and
+   * the last loop have no branch on a loaded value, so the cache misses of many rows overlap.
+   */
+  private void findCandidates(KeyedRows keys, int fromRow, int toRow) {
+    int[] entries = keys.entries;
+    for (int row = fromRow; row < toRow; row++) {
+      entries[row] = slots[getFirstSlot(keys.hashes[row])];
+    }
+    for (int row = fromRow; row < toRow; row++) {
+      entries[row] = findCandidate(keys.hashes[row], entries[row]);
+    }
+    for (int row = fromRow; row < toRow; row++) {
+      int key = entries[row];
+      long difference =
+          words[getOffset(key & ~(key >> (Integer.SIZE - 1)))] ^ keys.words[keys.offsets[row]];
+      entries[row] = key | (int) ((difference | -difference) >> (Long.SIZE - 1));
+    }
+  }
+
+  /** Returns the first key whose slot has the tag of {@code hash}, or -1. */
+  private int findCandidate(long hash, int firstStored) {
+    int stored = firstStored;
+    int slot = getFirstSlot(hash);
+    while (stored != 0 && (stored & ~NUMBER_MASK) != (int) hash << NUMBER_BITS) {
+      slot = getNextSlot(slot);
+      stored = slots[slot];
+    }
+    return (stored & NUMBER_MASK) - 1;
+  }
+
+  /** Sizes an empty index for the keys of {@code rowCount} rows. */
+  private void reserveKeys(KeyedRows keys, int fromRow, int rowCount) {
+    slots = new int[Math.max(slots.length, 2 * Integer.highestOneBit(4 * rowCount / 3))];
+    words = new long[keys.offsets[fromRow + rowCount] - keys.offsets[fromRow]];
+    offsets = new int[fixedWordCount == 0 ? rowCount + 1 : 1];
   }
 
   /** Writes a key to a reserved row. */

@@ -43,7 +43,15 @@ final class PackedLongs {
     long offset = value - base;
     if (index < narrowOffsets.length && offset == (int) offset) {
       narrowOffsets[index] = (int) offset;
-    } else if (index < wideOffsets.length) {
+    } else {
+      setOtherValue(index, value);
+    }
+  }
+
+  /** Is separate, so that the compiler inlines {@link #setValue}. */
+  private void setOtherValue(int index, long value) {
+    long offset = value - base;
+    if (index < wideOffsets.length) {
       wideOffsets[index] = offset;
     } else if (!hasBase) {
       base = value;
@@ -51,6 +59,55 @@ final class PackedLongs {
     } else if (offset != 0) {
       widenElements(index, offset);
     }
+  }
+
+  /** Sets an element, and returns its previous value. */
+  long replaceValue(int index, long value) {
+    long previous = getValue(index);
+    setValue(index, value);
+    return previous;
+  }
+
+  /** Sets the element at each of {@code indexes[from, to)} to {@code value}. */
+  void fillValues(int[] indexes, int from, int to, long value) {
+    if (hasBase && value == base && narrowOffsets.length == 0 && wideOffsets.length == 0) {
+      return;
+    }
+    for (int position = from; position < to; position++) {
+      setValue(indexes[position], value);
+    }
+  }
+
+  /** Sets the element at each of {@code indexes[from, to)} to that of {@code values}. */
+  void setValues(int[] indexes, long[] values, int from, int to) {
+    for (int position = from; position < to; position++) {
+      setValue(indexes[position], values[position]);
+    }
+  }
+
+  /**
+   * Like {@link #setValues}, but adds to a zeroed array. Returns the position of the first value
+   * whose sum does not fit the elements' present width, or {@code to}.
+   */
+  int addValues(int[] indexes, long[] values, int from, int to) {
+    int position = from;
+    for (int[] narrow = narrowOffsets; narrow.length > 0 && position < to; position++) {
+      // A sum that overflows 64 bits is far outside the range of an int.
+      long sum = narrow[indexes[position]] + values[position];
+      if (sum != (int) sum) {
+        break;
+      }
+      narrow[indexes[position]] = (int) sum;
+    }
+    for (long[] wide = wideOffsets; wide.length > 0 && position < to; position++) {
+      long previous = wide[indexes[position]];
+      long sum = previous + values[position];
+      if (((previous ^ sum) & (values[position] ^ sum)) < 0) {
+        break;
+      }
+      wide[indexes[position]] = sum;
+    }
+    return position;
   }
 
   void growCapacity(int newCapacity) {

@@ -6,7 +6,6 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Exact sums. Each is a 64-bit part, plus a decimal for what that cannot hold. */
@@ -17,7 +16,7 @@ final class SumColumn implements CombinedColumn {
   private final ColumnType type;
   private final boolean isFloat;
   private final PackedLongs unscaledParts = PackedLongs.createZeroed();
-  private final BitSet nonNullEntries = new BitSet();
+  private final EntrySet nonNullEntries = new EntrySet();
   private @Nullable BigDecimal[] wideParts = new @Nullable BigDecimal[0];
   private int widePartCount;
   private int capacity;
@@ -29,6 +28,7 @@ final class SumColumn implements CombinedColumn {
 
   @Override
   public void growCapacity(int entryCapacity) {
+    nonNullEntries.growCapacity(entryCapacity);
     capacity = entryCapacity;
     unscaledParts.growCapacity(entryCapacity);
   }
@@ -39,12 +39,23 @@ final class SumColumn implements CombinedColumn {
     long[] highBits = values.getLongVector(0);
     long[] lowBits = values.getLongVector(values.getLongVectorCount() - 1);
     boolean hasOneLongVector = values.getLongVectorCount() == 1;
+    if (!isFloat
+        && hasOneLongVector
+        && CombinedColumn.addsEveryValue(values, operationCodes, fromRow, toRow)) {
+      nonNullEntries.addEntries(entries, fromRow, toRow);
+      int row = unscaledParts.addValues(entries, lowBits, fromRow, toRow);
+      while (row < toRow) {
+        addUnscaled(entries[row], lowBits[row]);
+        row = unscaledParts.addValues(entries, lowBits, row + 1, toRow);
+      }
+      return;
+    }
     for (int row = fromRow; row < toRow; row++) {
       if (values.isNull(row)) {
         continue;
       }
       int entry = entries[row];
-      nonNullEntries.set(entry);
+      nonNullEntries.setEntry(entry, true);
       boolean subtracts = Operation.isRetraction(operationCodes[row]);
       long value = lowBits[row];
       if (!isFloat
@@ -62,7 +73,7 @@ final class SumColumn implements CombinedColumn {
   @Override
   public void copyValue(int entry, ChangeBatch output, int columnIndex, int row) {
     ColumnVector column = output.getRows().getColumn(columnIndex);
-    if (!nonNullEntries.get(entry)) {
+    if (!nonNullEntries.hasEntry(entry)) {
       column.setNull(row);
       return;
     }
@@ -79,7 +90,7 @@ final class SumColumn implements CombinedColumn {
   @Override
   public long getAllocatedBytes() {
     return unscaledParts.getAllocatedBytes()
-        + nonNullEntries.size() / Byte.SIZE
+        + nonNullEntries.getAllocatedBytes()
         + (long) Integer.BYTES * wideParts.length
         + (long) WIDE_PART_BYTES * widePartCount;
   }

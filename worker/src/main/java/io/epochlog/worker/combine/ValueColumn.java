@@ -8,7 +8,6 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.ValueOrder;
 import io.epochlog.core.schema.ColumnType;
 import java.util.Arrays;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The value of one of each entry's rows. */
@@ -27,7 +26,7 @@ final class ValueColumn implements CombinedColumn {
   private final ColumnType type;
   private final Choice choice;
   private final PackedLongs[] vectors;
-  private final BitSet nonNullEntries = new BitSet();
+  private final EntrySet nonNullEntries = new EntrySet();
   private byte[] @Nullable [] variableValues = new byte[0][];
   private long variableBytes;
 
@@ -40,6 +39,7 @@ final class ValueColumn implements CombinedColumn {
 
   @Override
   public void growCapacity(int entryCapacity) {
+    nonNullEntries.growCapacity(entryCapacity);
     for (PackedLongs vector : vectors) {
       vector.growCapacity(entryCapacity);
     }
@@ -51,6 +51,15 @@ final class ValueColumn implements CombinedColumn {
   @Override
   public void addValues(
       ColumnVector values, byte[] operationCodes, int[] entries, int fromRow, int toRow) {
+    if (choice == Choice.LAST_VALUE
+        && vectors.length > 0
+        && CombinedColumn.addsEveryValue(values, operationCodes, fromRow, toRow)) {
+      nonNullEntries.addEntries(entries, fromRow, toRow);
+      for (int index = 0; index < vectors.length; index++) {
+        vectors[index].setValues(entries, values.getLongVector(index), fromRow, toRow);
+      }
+      return;
+    }
     for (int row = fromRow; row < toRow; row++) {
       int entry = entries[row];
       boolean isNull = values.isNull(row);
@@ -61,7 +70,7 @@ final class ValueColumn implements CombinedColumn {
                   || !replacesValue(entry, values, row)))) {
         continue;
       }
-      nonNullEntries.set(entry, !isNull);
+      nonNullEntries.setEntry(entry, !isNull);
       if (vectors.length == 0) {
         setVariableValue(entry, values, row);
       } else if (!isNull) {
@@ -76,7 +85,7 @@ final class ValueColumn implements CombinedColumn {
   @Override
   public void copyValue(int entry, ChangeBatch output, int columnIndex, int row) {
     ColumnVector column = output.getRows().getColumn(columnIndex);
-    if (!nonNullEntries.get(entry)) {
+    if (!nonNullEntries.hasEntry(entry)) {
       column.setNull(row);
       return;
     }
@@ -94,7 +103,7 @@ final class ValueColumn implements CombinedColumn {
   @Override
   public long getAllocatedBytes() {
     long byteCount =
-        nonNullEntries.size() / Byte.SIZE
+        nonNullEntries.getAllocatedBytes()
             + (long) Integer.BYTES * variableValues.length
             + variableBytes;
     for (PackedLongs vectorIndex : vectors) {
@@ -104,7 +113,7 @@ final class ValueColumn implements CombinedColumn {
   }
 
   private boolean replacesValue(int entry, ColumnVector values, int row) {
-    if (choice == Choice.LAST_VALUE || !nonNullEntries.get(entry)) {
+    if (choice == Choice.LAST_VALUE || !nonNullEntries.hasEntry(entry)) {
       return true;
     }
     int order = 0;
