@@ -1,6 +1,7 @@
 package io.epochlog.core.runtime;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the size of a batch of work that is lost as a whole when it is interrupted, so that it
@@ -30,6 +31,8 @@ public final class BatchSizer {
 
   private static final int MAX_TARGET_REDUCTION = 16;
 
+  private record Settings(long limit, double targetNanos) {}
+
   private final long initialLimit;
   private final double maxTargetNanos;
   private long limit;
@@ -38,6 +41,10 @@ public final class BatchSizer {
   private long lastSize;
   private long lastNanos;
   private int recoveryBatchCount;
+  private boolean hasFailed;
+
+  /** Present after the first failure that follows a success. */
+  private @Nullable Settings settingsBeforeFailure;
 
   /** Creates a sizer that goes below {@code initialLimit} only after a failure. */
   public BatchSizer(long initialLimit, Duration targetDuration) {
@@ -59,6 +66,8 @@ public final class BatchSizer {
 
   /** Records a batch that has succeeded. */
   public void recordSuccess(long size, long nanos) {
+    hasFailed = false;
+    settingsBeforeFailure = null;
     boolean separatesOverhead = lastSize > 0 && (size >= 2 * lastSize || 2 * size <= lastSize);
     if (separatesOverhead) {
       double nanosPerUnit = (double) (nanos - lastNanos) / (size - lastSize);
@@ -89,9 +98,24 @@ public final class BatchSizer {
    * duration.
    */
   public void recordFailure(long size, long nanos) {
+    settingsBeforeFailure =
+        hasFailed || recoveryBatchCount > 0 ? null : new Settings(limit, targetNanos);
+    hasFailed = true;
     limit = Math.max(1, size / FAILURE_DIVISOR);
     targetNanos =
         Math.max(Math.min(targetNanos, nanos / 2.0), maxTargetNanos / MAX_TARGET_REDUCTION);
     recoveryBatchCount = RECOVERY_BATCH_COUNT;
+  }
+
+  /**
+   * Records that the destination is down, which explains the last failure and reverts its effect. A
+   * repeated failure stays, because the batch may have caused the outage.
+   */
+  public void recordOutage() {
+    if (settingsBeforeFailure != null) {
+      limit = settingsBeforeFailure.limit();
+      targetNanos = settingsBeforeFailure.targetNanos();
+      recoveryBatchCount = 0;
+    }
   }
 }

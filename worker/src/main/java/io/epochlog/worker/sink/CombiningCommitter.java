@@ -153,6 +153,12 @@ final class CombiningCommitter implements Committer {
   }
 
   @Override
+  public void recordOutage() {
+    policy.recordOutage();
+    gapCommitter.recordOutage();
+  }
+
+  @Override
   public void closeCommitter() {
     if (combiner != null && !closed) {
       combiner.closeCombiner();

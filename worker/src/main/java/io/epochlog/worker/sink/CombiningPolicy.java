@@ -121,6 +121,10 @@ final class CombiningPolicy {
     return tableFailureCount == MAX_TABLE_FAILURE_COUNT;
   }
 
+  void recordOutage() {
+    sizer.recordOutage();
+  }
+
   /**
    * Returns whether the rows of the refused tables should be delivered one by one. If they are
    * many, half of the tables are tried first.

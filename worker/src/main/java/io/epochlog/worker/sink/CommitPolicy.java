@@ -79,6 +79,10 @@ final class CommitPolicy {
     sizer.recordFailure(rowCount, durationNanos);
   }
 
+  void recordOutage() {
+    sizer.recordOutage();
+  }
+
   /** Even the smallest transaction may need more reads than the timeout allows, so that rises. */
   void recordIdleTimeout() {
     idleTimeoutNanos = Math.min(2 * idleTimeoutNanos, MAX_IDLE_TIMEOUT_NANOS);

@@ -78,6 +78,9 @@ sealed interface Committer
   /** Frees what was read for the connection, which is idle. */
   void detachSink();
 
+  /** Records that the sink has failed a call without rows. */
+  default void recordOutage() {}
+
   /** Frees what outlives connections. The sink task gets no further one. */
   default void closeCommitter() {}
 

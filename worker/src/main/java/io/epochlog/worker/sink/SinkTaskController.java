@@ -526,6 +526,9 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
       LOG.warn("{} of vnodes {}: {}", sinkTask.name(), sinkTask.vnodes(), failure.getMessage());
     }
     shownFailure = shown;
+    if (shown.source() == Source.CONNECTION) {
+      committer.recordOutage();
+    }
     hasClosingFailed = state instanceof Pausing && sink.isCreated();
     // A claim that blocked has served its delay, and the next one may block until the sink is back.
     long claimNanos = shown.source() == Source.ROWS ? 0 : loop.getNanoTime() - checkStartNanos;

@@ -133,6 +133,11 @@ final class TransactionalCommitter implements Committer {
   }
 
   @Override
+  public void recordOutage() {
+    policy.recordOutage();
+  }
+
+  @Override
   public void detachSink() {
     checkState(
         !(state instanceof Active), "%s loses its connection in state %s", sinkTask.name(), state);

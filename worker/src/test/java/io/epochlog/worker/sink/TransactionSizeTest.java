@@ -76,6 +76,20 @@ class TransactionSizeTest extends SinkTaskFixture {
   }
 
   @Test
+  void keepsTheSizeOfTransactionsAcrossAnOutage() {
+    log.commitEpochs(3, 100);
+    startSinkTask();
+    assertDeliveredWithin(5);
+    sink.refusing = true;
+    log.commitEpochs(1, 100);
+    runForSeconds(10);
+    int commitCount = sink.commitCount;
+    sink.refusing = false;
+    assertDeliveredWithin(5);
+    assertThat(sink.commitCount - commitCount).isOne();
+  }
+
+  @Test
   void doesNotSliceEpochsForASinkWhoseCommitsAreSlowAtAnySize() {
     sink.commitDuration = Duration.ofSeconds(6);
     log.commitEpochs(5, 100);
