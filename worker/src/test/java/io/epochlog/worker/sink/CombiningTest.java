@@ -1,5 +1,6 @@
 package io.epochlog.worker.sink;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
@@ -99,6 +100,33 @@ class CombiningTest extends SinkTaskFixture {
     assertThat(sink.writtenChangeCount + sink.committedRowCount).isLessThan(3L * 16 * KEY_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsTheFirstVnodesOfALongBacklogBeforeItReadsTheOthers(boolean hasOutage) {
+    startOnLongBacklog();
+    cluster.runUntil(
+        () -> sink.commitCount > 0 && requireNonNull(sink.progress.get(0)).epoch().value() == 200,
+        Duration.ofSeconds(20));
+    assertThat(server.readBytes).isLessThan(log.getTotalBytes() * 3 / 4);
+
+    if (hasOutage) {
+      sink.refusing = true;
+      ingestForSeconds(10);
+      sink.refusing = false;
+      assertDeliveredFromMemory();
+    }
+    ingestForSeconds(2);
+    assertDeliveredWithin(20);
+  }
+
+  @Test
+  void readsALongBacklogOnceIfEachBlockHasEveryVnode() {
+    log.blockBytes = 1 << 20;
+    startOnLongBacklog();
+    assertDeliveredWithin(20);
+    assertThat(server.readBytes).isLessThanOrEqualTo(log.getTotalBytes());
+  }
+
   @Test
   void bringsEveryVnodeToAnOrderBarrierThatLiesInsideTheGapOfSome() {
     SinkTaskController sinkTask = startSinkTask(sink, log.getPoints(new VnodeRange(0, 8), 0));
@@ -175,6 +203,13 @@ class CombiningTest extends SinkTaskFixture {
 
     // One round over all keys takes 8 s, and the sink takes a fifth of the rows.
     assertThat(server.truncation.getEpochsList()).allMatch(epoch -> epoch >= 110);
+  }
+
+  private void startOnLongBacklog() {
+    options = options.withSizes(createOptions(200_000, 1 << 30).memory(), 1, 4, 1 << 20);
+    log.commitEpochs(200, 60);
+    server.firstTailEpoch = 195;
+    startSinkTask();
   }
 
   private SinkTaskController commitTwoEpochsAndCombineMore() {

@@ -36,6 +36,9 @@ public final class Combiner {
   /** No slice begins above this part of the memory limit. The rest is for the slice's new keys. */
   private static final double MAX_START_FRACTION = 0.8;
 
+  /** Pipelining discards the open tables, so the unread rows must be this many times theirs. */
+  private static final int MIN_PIPELINED_BACKLOG_FACTOR = 8;
+
   /** Why a transaction should start. */
   public enum Urgency {
     /** Older rows are still being read, and waiting for them saves writes. */
@@ -75,6 +78,7 @@ public final class Combiner {
   private boolean evicted;
 
   private long bytesPerRow;
+  private int vnodesPerBlock;
   private long transactionChangeCount = 1;
 
   // As of the last time that no step was running.
@@ -284,9 +288,13 @@ public final class Combiner {
     return stream == null ? null : stream.getReadFailure();
   }
 
-  /** Returns whether rows that have left the log's tail are still to be read in this pass. */
+  /**
+   * Returns whether a pipelined pass, or rows that have left the log's tail, are still to be read.
+   */
   public boolean isCatchingUp() {
-    return hasUnreadRows() && log.isHistorical(getScannedEpoch() + 1);
+    long scannedEpoch = getScannedEpoch();
+    return (log.isHistorical(scannedEpoch + 1) || passes.hasPipelinedRows(scannedEpoch))
+        && hasUnreadRows();
   }
 
   /** Returns false only if this pass has read every epoch that may be read. */
@@ -334,6 +342,7 @@ public final class Combiner {
       requireNonNull(stream).finishStep(blocks);
       recordScan(stream);
       repeats.recordGrowth(step.getGrowth(), Math.max(transactionChangeCount, openChangeCount / 8));
+      vnodesPerBlock = blocks.computeVnodesPerBlock().orElse(vnodesPerBlock);
     } else {
       failedEpochs = new FailedEpochs(blocks.getFirstEpoch(), blocks.getLastEpoch());
       closeStream();
@@ -374,20 +383,23 @@ public final class Combiner {
 
   private void updatePass(double limitBytes) {
     long lastReadableEpoch = log.findLastReadableEpoch().orElse(0);
+    if (connected
+        && vnodesPerBlock > 0
+        && hasLongBacklog(lastReadableEpoch)
+        && repeats.hasRepeatingKeys(sumAllocatedBytes(backlog.getVnodes()) / limitBytes)) {
+      passes.startPipeline(vnodesPerBlock, lastReadableEpoch).ifPresent(this::removeFromPass);
+    }
     while (sumAllocatedBytes(passes.getVnodes()) >= limitBytes
         && passes.canNarrow()
         && hasRepeatingKeys()
         && (!connected || isCatchingUp())) {
-      closeStream();
-      backlog
-          .listBacklogs(passes.narrowPass(lastReadableEpoch))
-          .forEach(VnodeBacklog::discardOpenTable);
+      removeFromPass(passes.narrowPass(lastReadableEpoch));
     }
     // The loop ends at the first pass that has rows to read.
     boolean hasUnreadVnodes =
         backlog.summarizeValues(backlog.getVnodes(), vnode -> vnode.getScanned().epoch()).getMin()
             < lastReadableEpoch;
-    while (connected
+    while ((connected || passes.isPipelined())
         && hasUnreadVnodes
         && passes.advancePass(
             getScannedEpoch(),
@@ -395,6 +407,24 @@ public final class Combiner {
             lastReadableEpoch)) {
       closeStream();
     }
+  }
+
+  private void removeFromPass(VnodeRange vnodes) {
+    closeStream();
+    backlog.listBacklogs(vnodes).forEach(VnodeBacklog::discardOpenTable);
+  }
+
+  /** Estimates the unread rows from the next epoch, and compares them with those of the tables. */
+  private boolean hasLongBacklog(long lastReadableEpoch) {
+    if (stream == null || stream.getNextRowCount() == 0 || !isCatchingUp()) {
+      return false;
+    }
+    long openRowCount =
+        backlog.summarizeValues(passes.getVnodes(), VnodeBacklog::countOpenRows).getSum();
+    return stream.getNextRowCount()
+            * (lastReadableEpoch - getScannedEpoch())
+            / MIN_PIPELINED_BACKLOG_FACTOR
+        >= Math.max(openRowCount, transactionChangeCount);
   }
 
   /** Returns whether the stream has reached failed epochs or an invalid index. */

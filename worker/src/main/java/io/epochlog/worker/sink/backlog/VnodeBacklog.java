@@ -89,6 +89,10 @@ final class VnodeBacklog {
     return open == null ? TableSize.ZERO : open.table().getSize();
   }
 
+  long countOpenRows() {
+    return open == null ? 0 : open.table().getEndSequence() - open.table().getFirstSequence();
+  }
+
   long getAllocatedBytes() {
     return getOpenSize().allocatedBytes()
         + (sealed == null ? 0 : sealed.table().getSize().allocatedBytes());
