@@ -40,12 +40,16 @@ public record FeatureTable(SinkDatabase database, String name, WriteMode mode, I
     }
   }
 
-  /** Creates the empty table in every shard. */
+  /** Creates the empty table in every shard, with the fillfactor that a sink would choose. */
   public void createTable() throws SQLException {
     boolean isSqlite = database.isSqlite();
     database.executeSql(
-        "CREATE TABLE %s (card_token %s PRIMARY KEY, event_count bigint, amount_cents bigint, event_time %s)"
-            .formatted(name, isSqlite ? "text" : "uuid", isSqlite ? "text" : "timestamptz"));
+        "CREATE TABLE %s (card_token %s PRIMARY KEY, event_count bigint, amount_cents bigint, event_time %s)%s"
+            .formatted(
+                name,
+                isSqlite ? "text" : "uuid",
+                isSqlite ? "text" : "timestamptz",
+                isSqlite || mode != WriteMode.INCREMENT ? "" : " WITH (fillfactor = 45)"));
   }
 
   /** Inserts each missing key of {@code splits} with sums of 0, into the only shard. */

@@ -21,9 +21,9 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stages rows, reduces them to one partial aggregate per key, and merges those into the target.
- * Combined changes need no reduction, unless a key is in several vnodes or the table treats
- * different keys as equal.
+ * Stages the rows that {@link ArrayWriter} does not write, reduces them to one partial aggregate
+ * per key, and merges those into the target. Combined changes need no reduction, unless a key is in
+ * several vnodes or the table treats different keys as equal.
  */
 final class AggregateWriter implements KeyedWriter {
   private static final String OUT_OF_RANGE_STATE = "22003";
@@ -51,6 +51,7 @@ final class AggregateWriter implements KeyedWriter {
   private final TransactionPrologue prologue;
   private final MergeExpressions expressions;
   private final @Nullable PostgresPositionColumns positions;
+  private final ArrayWriter arrayWriter;
   private final Merge generalMerge;
   private @Nullable Merge directMerge;
   private @Nullable Merge unreducedMerge;
@@ -80,6 +81,13 @@ final class AggregateWriter implements KeyedWriter {
       MergeExpressions.verifyType(column, target.getType(column), options);
     }
     expressions = new MergeExpressions(target, options);
+    arrayWriter =
+        new ArrayWriter(
+            target,
+            guard,
+            prologue,
+            expressions.buildAssignments("epochlog_change"),
+            expressions.buildInitialValues());
     staging = target.createStagingTable("epochlog_staging", columns);
     positions =
         PositionColumns.Names.findNames(columns, options)
@@ -115,6 +123,32 @@ final class AggregateWriter implements KeyedWriter {
 
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    int[] stagedRows = Arrays.stream(rowIndexes).filter(row -> hasNullKey(rows, row)).toArray();
+    if (Arrays.stream(rowIndexes).anyMatch(rows::isRetraction)
+        || !arrayWriter.tryWriteRows(
+            rows,
+            Arrays.stream(rowIndexes).filter(row -> !hasNullKey(rows, row)).toArray(),
+            buildPositionCheck("epochlog_change", target.key().buildMatch()))) {
+      stagedRows = rowIndexes;
+    }
+    if (stagedRows.length == rowIndexes.length) {
+      writeStagedRows(rows, rowIndexes);
+    } else if (stagedRows.length > 0) {
+      // The rollback of a faster merge would undo the other rows too.
+      mergeRows(generalMerge, rows, stagedRows);
+    }
+  }
+
+  private boolean hasNullKey(RowBuffer rows, int row) {
+    for (ColumnMapping column : keyColumns) {
+      if (rows.getColumn(column.bufferIndex()).isNull(row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void writeStagedRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     // A faster merge that fails where a slower one succeeds is likely to fail again.
     boolean skipsReduction = rows.isCombined() && !guard.hasChildTables() && !prologue.seemsEmpty();
     if (skipsReduction && tryMergeRows(unreducedMerge, rows, rowIndexes)) {

@@ -202,6 +202,14 @@ final class PostgresSession implements SqlSession {
     };
   }
 
+  /**
+   * A catch-up updates every row of a page, and skips the index only if both versions fit in it.
+   */
+  @Override
+  public String getStorageClause() {
+    return options.sql().mode() == WriteMode.INCREMENT ? " WITH (fillfactor = 45)" : "";
+  }
+
   @Override
   public String getWideSumTypeName() {
     return "numeric";
@@ -249,7 +257,7 @@ final class PostgresSession implements SqlSession {
     target.verifyNullableKeys(sqlOptions);
     KeyedWriter writer =
         sqlOptions.mode() == WriteMode.UPSERT
-            ? new UpsertWriter(target, sqlOptions, guard)
+            ? new UpsertWriter(target, sqlOptions, guard, prologue)
             : new AggregateWriter(
                 target, sqlOptions, guard, prologue, /* checksKeyOrder= */ rules != null);
     hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.postgresql.core.Oid;
 
 /**
  * The type of a column, with domains resolved to their base type.
@@ -26,7 +27,13 @@ import java.util.stream.Stream;
  * @param sqlName the base type for use in SQL, with its modifier
  * @param unmodifiedName the same without a modifier
  */
-record PostgresType(String receiveFunction, int modifier, String sqlName, String unmodifiedName) {
+record PostgresType(
+    String receiveFunction,
+    int modifier,
+    String sqlName,
+    String unmodifiedName,
+    int oid,
+    int arrayOid) {
   private static final int MODIFIER_HEADER_BYTES = 4;
   private static final Set<String> TEXT_FUNCTIONS =
       Set.of("textrecv", "varcharrecv", "bpcharrecv", "citextrecv");
@@ -38,7 +45,7 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
         UNION ALL
         SELECT name, typbasetype, typtypmod FROM chain JOIN pg_type ON oid = type
         WHERE typtype = 'd')
-      SELECT name, coalesce(proname, ''), modifier, format_type(type, modifier), format_type(type, -1)
+      SELECT name, coalesce(proname, ''), modifier, format_type(type, modifier), format_type(type, -1), type::int4, typarray::int4
       FROM chain JOIN pg_type ON pg_type.oid = type AND typtype <> 'd'
         LEFT JOIN pg_proc ON pg_proc.oid = typreceive
       """;
@@ -60,7 +67,12 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
                 Map.entry(
                     row.getString(1),
                     new PostgresType(
-                        row.getString(2), row.getInt(3), row.getString(4), row.getString(5))),
+                        row.getString(2),
+                        row.getInt(3),
+                        row.getString(4),
+                        row.getString(5),
+                        row.getInt(6),
+                        row.getInt(7))),
             table.toString())
         .forEach(entry -> typesByName.put(entry.getKey(), entry.getValue()));
     List<PostgresType> types = new ArrayList<>();
@@ -107,7 +119,13 @@ record PostgresType(String receiveFunction, int modifier, String sqlName, String
 
   /** Returns the type of a staged column that holds this type's text form. */
   PostgresType withTextStorage() {
-    return new PostgresType(isArray() ? receiveFunction : "textrecv", -1, "text", unmodifiedName);
+    return new PostgresType(
+        isArray() ? receiveFunction : "textrecv",
+        -1,
+        "text",
+        unmodifiedName,
+        Oid.TEXT,
+        Oid.TEXT_ARRAY);
   }
 
   /** Returns whether the modifier rounds or truncates a value, where others refuse it. */

@@ -40,8 +40,8 @@ final class TransactionPrologue {
   private final int backendPid;
 
   /**
-   * Selects the target's unique indexes, whether a column outside the log has a default, and {@link
-   * #seemsEmpty()}.
+   * Selects the target's unique indexes, whether a column outside the log has a default, {@link
+   * #seemsEmpty()} and {@link #seemsLarge()}.
    */
   private final String keyedTableSql;
 
@@ -52,6 +52,7 @@ final class TransactionPrologue {
 
   private boolean hasDefaults;
   private boolean seemsEmpty;
+  private boolean seemsLarge;
 
   /** Must precede the writer's reading of the unique index, so that any later change is noticed. */
   TransactionPrologue(
@@ -73,7 +74,8 @@ final class TransactionPrologue {
             WHERE indrelid = %1$s AND indisunique AND indisvalid ORDER BY 1)::text,
           EXISTS (SELECT FROM pg_attribute WHERE attrelid = %1$s
             AND (atthasdef OR attidentity <> '') AND attname NOT IN (%2$s)),
-          (SELECT reltuples >= 0 AND reltuples < relpages FROM pg_class WHERE oid = %1$s)
+          (SELECT reltuples >= 0 AND reltuples < relpages FROM pg_class WHERE oid = %1$s),
+          (SELECT reltuples >= 10000 FROM pg_class WHERE oid = %1$s)
         """
             .formatted(
                 "(SELECT " + buildRegclass(table) + ")",
@@ -165,6 +167,11 @@ final class TransactionPrologue {
     return seemsEmpty;
   }
 
+  /** Returns whether the planner prefers a few index lookups to a scan of the target. */
+  boolean seemsLarge() {
+    return seemsLarge;
+  }
+
   private void verifyKeyedTable(ResultSet row) throws SQLException {
     try (row) {
       if (!row.next() || !row.getString(1).equals(uniqueIndexIds)) {
@@ -172,6 +179,7 @@ final class TransactionPrologue {
       }
       hasDefaults = row.getBoolean(2);
       seemsEmpty = row.getBoolean(3);
+      seemsLarge = row.getBoolean(4);
     }
   }
 

@@ -44,9 +44,11 @@ final class UpsertWriter implements KeyedWriter {
   private final TableGuard guard;
   private final StagingTable staging;
   private final PartitionPruner pruner;
+  private final ArrayWriter arrayWriter;
   private final @Nullable PostgresPositionColumns positions;
 
-  UpsertWriter(KeyedTarget target, SqlSinkOptions options, TableGuard guard)
+  UpsertWriter(
+      KeyedTarget target, SqlSinkOptions options, TableGuard guard, TransactionPrologue prologue)
       throws SQLException, SinkException {
     this.connection = target.connection();
     this.target = target;
@@ -58,6 +60,9 @@ final class UpsertWriter implements KeyedWriter {
         PositionColumns.Names.findNames(target.columns(), options)
             .map(names -> new PostgresPositionColumns(target, guard, staging, names))
             .orElse(null);
+    arrayWriter =
+        new ArrayWriter(
+            target, guard, prologue, buildAssignments(), ColumnMapping.joinNames(target.columns()));
     pruner = new PartitionPruner(target, guard, staging);
     pruner.verifyPrivileges(buildDeleteSql());
     pruner.verifyPrivileges(buildInsertSql(buildLastRowsQuery()));
@@ -70,7 +75,19 @@ final class UpsertWriter implements KeyedWriter {
 
   @Override
   public void writeRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
-    writeRows(rows, rowIndexes, buildInsertSql(buildLastRowsQuery()));
+    String upsertSql = buildInsertSql(buildLastRowsQuery());
+    int[] upserts = Arrays.stream(rowIndexes).filter(row -> !rows.isRetraction(row)).toArray();
+    if (upserts.length < rowIndexes.length) {
+      if (!arrayWriter.mayWriteRows(rows, upserts)
+          || KeySorter.sortDistinctKeys(rows, rowIndexes, target.keyColumns()).isEmpty()) {
+        writeRows(rows, rowIndexes, upsertSql);
+        return;
+      }
+      writeRows(rows, Arrays.stream(rowIndexes).filter(rows::isRetraction).toArray(), upsertSql);
+    }
+    if (!arrayWriter.tryWriteRows(rows, upserts, buildOrderCondition("epochlog_change"))) {
+      writeRows(rows, upserts, upsertSql);
+    }
   }
 
   /**
@@ -220,8 +237,7 @@ final class UpsertWriter implements KeyedWriter {
             : "UPDATE %s target SET %s FROM epochlog_change WHERE %s AND %s RETURNING 1"
                 .formatted(
                     target.name(),
-                    ColumnMapping.joinColumns(
-                        target.listValueColumns(), "%1$s = epochlog_change.%1$s", ", "),
+                    buildAssignments(),
                     match,
                     buildOrderCondition("epochlog_change"));
     String newRowsQuery =
@@ -232,6 +248,11 @@ final class UpsertWriter implements KeyedWriter {
         SELECT (SELECT count(*) FROM epochlog_updated) + (SELECT count(*) FROM epochlog_inserted)
         """
         .formatted(buildLastRowsQuery(), updateSql, buildInsertSql(newRowsQuery));
+  }
+
+  private String buildAssignments() {
+    return ColumnMapping.joinColumns(
+        target.listValueColumns(), "%1$s = epochlog_change.%1$s", ", ");
   }
 
   private String buildInsertSql(String rowsQuery) {

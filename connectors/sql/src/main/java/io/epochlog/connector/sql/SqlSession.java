@@ -164,6 +164,11 @@ public interface SqlSession {
   /** Runs after each insert into the dead-letter table. */
   default void recordDeadLetter() {}
 
+  /** Returns what follows the column list of a created target table. */
+  default String getStorageClause() {
+    return "";
+  }
+
   /** Runs before each commit of rows, and throws if their tables have become unsuitable. */
   default void prepareCommit() throws SQLException {}
 

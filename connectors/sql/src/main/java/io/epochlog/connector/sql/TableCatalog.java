@@ -159,7 +159,8 @@ public final class TableCatalog {
               .mapToObj(index -> TableName.quoteIdentifier(matcher.getTargetName(index)))
               .collect(joining(", ", constraint + " (", ")")));
     }
-    return "CREATE TABLE %s (%s)".formatted(table, String.join(", ", definitions));
+    return "CREATE TABLE %s (%s)%s"
+        .formatted(table, String.join(", ", definitions), session.getStorageClause());
   }
 
   private String buildAddColumnSql(TableName table, int index) {
