@@ -40,6 +40,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-text</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochlog</groupId>
       <artifactId>epochlog-local-servers</artifactId>
     </dependency>
     <dependency>

@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Real Kafka brokers in KRaft mode, each a process on free loopback ports and also a controller.
@@ -123,6 +124,27 @@ public final class KafkaCluster implements AutoCloseable {
     for (int broker = 0; broker < options.brokerCount(); broker++) {
       killProcess(getBrokerProcess(broker));
     }
+  }
+
+  /** Restarts a single broker, and copies its data. Closing the result restores that copy. */
+  public AutoCloseable createRestorePoint() throws IOException {
+    killBrokers();
+    Path data = getDataDirectory(0);
+    Path copy = Files.createTempDirectory(directory, "backup").resolve("copy");
+    try (Stream<Path> files = Files.walk(data)) {
+      // The broker rebuilds its sparse index files.
+      for (Path file :
+          files.filter(path -> !path.toString().matches(".*\\.(time)?index")).toList()) {
+        Files.copy(file, copy.resolve(data.relativize(file)));
+      }
+    }
+    startBrokers();
+    return () -> {
+      killBrokers();
+      Files.move(data, copy.resolveSibling("replaced"));
+      Files.move(copy, data);
+      startBrokers();
+    };
   }
 
   /** Starts the stopped brokers, and returns when they accept requests. */

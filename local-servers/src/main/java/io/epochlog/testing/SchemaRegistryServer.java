@@ -21,12 +21,11 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/**
- * The read side of Confluent's Schema Registry API, written from its documentation, with faults.
- */
+/** A part of Confluent's Schema Registry API, written from its documentation, with faults. */
 public final class SchemaRegistryServer implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, byte[]> documentsByPath = new ConcurrentHashMap<>();
+  private final Map<String, Integer> postedIds = new ConcurrentHashMap<>();
   private final AtomicInteger lastId = new AtomicInteger();
   private final AtomicInteger requestCount = new AtomicInteger();
   private volatile @Nullable String requiredAuthorization;
@@ -170,6 +169,13 @@ public final class SchemaRegistryServer implements AutoCloseable {
     if (!Objects.equals(
         requiredAuthorization, exchange.getRequestHeaders().getFirst("Authorization"))) {
       sendError(exchange, 401, 401);
+    } else if (exchange.getRequestMethod().equals("POST")) {
+      String subject = path.replaceAll("^/subjects/|/versions$", "");
+      String text =
+          JsonMapper.shared().readTree(exchange.getRequestBody()).path("schema").asString();
+      int id =
+          postedIds.computeIfAbsent(subject + text, _ -> registerSchema(subject, "AVRO", text));
+      sendResponse(exchange, 200, JsonMapper.shared().writeValueAsBytes(Map.of("id", id)));
     } else if (document == null) {
       sendError(exchange, 404, path.startsWith("/schemas/ids/") ? 40403 : 40401);
     } else {

@@ -41,6 +41,7 @@ import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -112,9 +113,16 @@ public final class KafkaTopic implements AutoCloseable {
   /** Returns the committed records of partition 0, once its open transactions have ended. */
   public List<ConsumerRecord<String, String>> readRecords()
       throws ExecutionException, InterruptedException {
-    TopicPartition partition = new TopicPartition(name, 0);
-    List<ConsumerRecord<String, String>> records = new ArrayList<>();
-    try (KafkaConsumer<String, String> consumer = createConsumer(partition)) {
+    return readRecords(0, new StringDeserializer());
+  }
+
+  /** Like {@link #readRecords()}, for any partition and encoding. */
+  public <T> List<ConsumerRecord<T, T>> readRecords(
+      int partitionIndex, Deserializer<T> deserializer)
+      throws ExecutionException, InterruptedException {
+    TopicPartition partition = new TopicPartition(name, partitionIndex);
+    List<ConsumerRecord<T, T>> records = new ArrayList<>();
+    try (KafkaConsumer<T, T> consumer = createConsumer(partition, deserializer)) {
       consumer.seekToBeginning(List.of(partition));
       // A commit returns before its markers are written, so the last stable offset may precede it.
       long end =
@@ -277,7 +285,8 @@ public final class KafkaTopic implements AutoCloseable {
   /** Waits until the cleaner has removed the record at {@code offset} of partition 0. */
   public void waitForRemoval(long offset) {
     TopicPartition partition = new TopicPartition(name, 0);
-    try (KafkaConsumer<String, String> consumer = createConsumer(partition)) {
+    try (KafkaConsumer<String, String> consumer =
+        createConsumer(partition, new StringDeserializer())) {
       await("the removal of offset " + offset)
           .atMost(Duration.ofMinutes(1))
           .until(
@@ -344,8 +353,9 @@ public final class KafkaTopic implements AutoCloseable {
     return producers.getLast();
   }
 
-  private KafkaConsumer<String, String> createConsumer(TopicPartition partition) {
-    KafkaConsumer<String, String> consumer =
+  private <T> KafkaConsumer<T, T> createConsumer(
+      TopicPartition partition, Deserializer<T> deserializer) {
+    KafkaConsumer<T, T> consumer =
         new KafkaConsumer<>(
             Map.of(
                 "bootstrap.servers",
@@ -354,8 +364,8 @@ public final class KafkaTopic implements AutoCloseable {
                 10,
                 "isolation.level",
                 "read_committed"),
-            new StringDeserializer(),
-            new StringDeserializer());
+            deserializer,
+            deserializer);
     consumer.assign(List.of(partition));
     return consumer;
   }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +59,19 @@ public record ClientSettings(
           "allow.auto.create.topics", "false",
           "check.crcs", "true");
 
+  private static final Pattern MANAGED_PRODUCER_PROPERTY =
+      Pattern.compile(
+          "acks|enable\\.idempotence|transactional\\.id|transaction\\.two.*|partitioner\\..*|.*\\.serializer");
+
   public static ClientSettings parse(ConnectorOptions options) {
+    return parseSettings(options, /* isProducer= */ false);
+  }
+
+  public static ClientSettings parseProducerSettings(ConnectorOptions options) {
+    return parseSettings(options, /* isProducer= */ true);
+  }
+
+  private static ClientSettings parseSettings(ConnectorOptions options, boolean isProducer) {
     List<String> servers = options.getList(SERVERS);
     if (servers.isEmpty()) {
       throw options.createMissingKeyError(SERVERS);
@@ -76,7 +89,7 @@ public record ClientSettings(
             options.findString("properties_file").isPresent()
                 ? options.getPath("properties_file")
                 : null);
-    settings.validateProperties();
+    settings.validateProperties(isProducer);
     return settings;
   }
 
@@ -126,14 +139,13 @@ public record ClientSettings(
         });
   }
 
-  private void validateProperties() {
-    Map<String, ConfigDef.ConfigKey> definitions = ConsumerConfig.configDef().configKeys();
+  private void validateProperties(boolean isProducer) {
     for (String name : properties.keySet()) {
-      if (findDefinition(PROPERTIES, name, definitions).type == ConfigDef.Type.PASSWORD) {
+      if (findDefinition(PROPERTIES, name, isProducer).type == ConfigDef.Type.PASSWORD) {
         throw createSecretError(name);
       }
     }
-    variablesByProperty.keySet().forEach(name -> findDefinition(PROPERTIES_ENV, name, definitions));
+    variablesByProperty.keySet().forEach(name -> findDefinition(PROPERTIES_ENV, name, isProducer));
   }
 
   private static InvalidOptionException createSecretError(String name) {
@@ -143,16 +155,21 @@ public record ClientSettings(
   }
 
   private static ConfigDef.ConfigKey findDefinition(
-      String section, String name, Map<String, ConfigDef.ConfigKey> definitions) {
+      String section, String name, boolean isProducer) {
+    Map<String, ConfigDef.ConfigKey> definitions =
+        (isProducer ? ProducerConfig.configDef() : ConsumerConfig.configDef()).configKeys();
     ConfigDef.ConfigKey definition = definitions.get(name);
     if (definition == null) {
       throw new InvalidOptionException(
           section + "." + name,
-          Suggestions.describeUnknown("consumer property", name, definitions.keySet()));
+          Suggestions.describeUnknown(
+              isProducer ? "producer property" : "consumer property", name, definitions.keySet()));
     }
     if (isManaged(name)) {
       throw new InvalidOptionException(
-          section + "." + name, "the source manages the property " + name + "; remove it");
+          section + "." + name,
+          "the %s manages the property %s; remove it"
+              .formatted(isProducer ? "sink" : "source", name));
     }
     return definition;
   }
@@ -161,6 +178,7 @@ public record ClientSettings(
     return FIXED.containsKey(name)
         || name.equals("bootstrap.servers")
         || name.startsWith("group.")
+        || MANAGED_PRODUCER_PROPERTY.matcher(name).matches()
         || name.endsWith(".deserializer");
   }
 

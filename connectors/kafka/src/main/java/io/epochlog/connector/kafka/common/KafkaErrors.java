@@ -1,10 +1,13 @@
 package io.epochlog.connector.kafka.common;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Sets;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Arrays;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -20,6 +23,10 @@ public final class KafkaErrors {
   }
 
   public static String describeCause(KafkaOptions options, Throwable failure) {
+    return describeCause(options.timeout(), failure);
+  }
+
+  public static String describeCause(Duration timeout, Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {
       if (isJaasFailure(cause)) {
         return "sasl.jaas.config is missing or malformed; expected: MODULE required username=\"NAME\" password=\"SECRET\";";
@@ -28,7 +35,7 @@ public final class KafkaErrors {
         return describeInvalidValue(String.valueOf(cause.getMessage()));
       } else if (cause instanceof TimeoutException) {
         return "no answer within %d ms; check that the brokers are running, and security.protocol"
-            .formatted(options.timeout().toMillis());
+            .formatted(timeout.toMillis());
       } else if (cause instanceof UnknownTopicOrPartitionException) {
         return "the topic or partition does not exist";
       } else if (cause instanceof AuthenticationException) {
@@ -43,7 +50,7 @@ public final class KafkaErrors {
 
   /** Kafka's message quotes the value, which may come from a variable or a file with secrets. */
   private static String describeInvalidValue(String message) {
-    return ConsumerConfig.configNames().stream()
+    return Sets.union(ConsumerConfig.configNames(), ProducerConfig.configNames()).stream()
         .filter(name -> message.contains(" for configuration " + name + ":"))
         .findFirst()
         .map(name -> "the value of the property " + name + " is invalid")

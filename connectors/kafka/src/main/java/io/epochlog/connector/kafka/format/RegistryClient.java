@@ -12,8 +12,11 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -26,8 +29,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Fetches one schema and its references through the REST API of Confluent's Schema Registry. */
-final class RegistryClient {
+/** Fetches or registers one schema through the REST API of Confluent's Schema Registry. */
+public final class RegistryClient {
   private static final int SCHEMA_NOT_FOUND = 40403;
   private static final Pattern CONTEXT_PATTERN = Pattern.compile(":\\.[^:]+:");
 
@@ -62,12 +65,7 @@ final class RegistryClient {
    */
   static WriterSchema fetchSchema(RegistryOptions options, int id, Optional<String> subject)
       throws IOException, GeneralSecurityException, InterruptedException {
-    HttpClient http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .followRedirects(HttpClient.Redirect.NEVER)
-            .sslContext(options.createTlsContext())
-            .build();
+    HttpClient http = createHttpClient(options);
     try {
       IOException failure = new UnknownIdException();
       for (URI url : options.urls()) {
@@ -82,6 +80,68 @@ final class RegistryClient {
       throw failure;
     } finally {
       http.shutdownNow();
+    }
+  }
+
+  /** Registers an Avro schema at the first URL that accepts it, and returns its id. */
+  public static int registerSchema(RegistryOptions options, String subject, String schema)
+      throws IOException, InterruptedException {
+    HttpClient http;
+    try {
+      http = createHttpClient(options);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot load the schema registry's certificates: " + e, e);
+    }
+    try {
+      List<String> failures = new ArrayList<>();
+      for (URI url : options.urls()) {
+        try {
+          return new RegistryClient(options, http, url).postSchema(subject, schema);
+        } catch (IOException e) {
+          failures.add(url + ": " + e.getMessage());
+        }
+      }
+      throw new IOException(
+          "cannot register subject %s at %s".formatted(subject, String.join(", ", failures)));
+    } finally {
+      http.shutdownNow();
+    }
+  }
+
+  private static HttpClient createHttpClient(RegistryOptions options)
+      throws IOException, GeneralSecurityException {
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .followRedirects(HttpClient.Redirect.NEVER)
+        .sslContext(options.createTlsContext())
+        .build();
+  }
+
+  private int postSchema(String subject, String schema) throws IOException, InterruptedException {
+    HttpResponse<byte[]> response =
+        sendRequest(
+            "/subjects/" + encodeName(subject) + "/versions",
+            HttpRequest.newBuilder()
+                .header("Content-Type", "application/vnd.schemaregistry.v1+json")
+                .POST(
+                    HttpRequest.BodyPublishers.ofByteArray(
+                        JsonMapper.shared().writeValueAsBytes(Map.of("schema", schema)))));
+    JsonNode document = parseBody(response);
+    if (response.statusCode() != 200 || !document.path("id").isInt()) {
+      throw new IOException(
+          "HTTP status %d %s"
+              .formatted(
+                  response.statusCode(),
+                  Ascii.truncate(document.path("message").asString(""), 300, "...")));
+    }
+    return document.path("id").intValue();
+  }
+
+  private static JsonNode parseBody(HttpResponse<byte[]> response) {
+    try {
+      return JsonMapper.shared().readTree(response.body());
+    } catch (JacksonException e) {
+      return JsonMapper.shared().missingNode();
     }
   }
 
@@ -141,12 +201,7 @@ final class RegistryClient {
 
   private JsonNode readDocument(HttpResponse<byte[]> response) throws IOException {
     remainingBytes -= response.body().length;
-    JsonNode document;
-    try {
-      document = JsonMapper.shared().readTree(response.body());
-    } catch (JacksonException e) {
-      document = JsonMapper.shared().missingNode();
-    }
+    JsonNode document = parseBody(response);
     int status = response.statusCode();
     if (status == 200 && document.path("schema").isString()) {
       return document;
@@ -167,9 +222,14 @@ final class RegistryClient {
   }
 
   private HttpResponse<byte[]> sendRequest(String path) throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + path))
-            .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
+    return sendRequest(path, HttpRequest.newBuilder());
+  }
+
+  private HttpResponse<byte[]> sendRequest(String path, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    request
+        .uri(URI.create(url + path))
+        .header("Accept", "application/vnd.schemaregistry.v1+json, application/json");
     options.findAuthorization().ifPresent(value -> request.header("Authorization", value));
     try {
       // A request's own timeout does not cover the response's body.

@@ -28,7 +28,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Where the schema registry is, and how to authenticate to it. */
-record RegistryOptions(
+public record RegistryOptions(
     List<URI> urls,
     @Nullable String user,
     @Nullable SecretVariable password,
@@ -42,7 +42,7 @@ record RegistryOptions(
   private static final String PASSWORD = "secrets_env.schema_registry_password";
 
   /** Returns nothing if the options name no registry. */
-  static Optional<RegistryOptions> parse(ConnectorOptions options) {
+  public static Optional<RegistryOptions> parse(ConnectorOptions options) {
     RegistryOptions parsed =
         new RegistryOptions(
             options.getList(URL).stream()

@@ -1,0 +1,35 @@
+package io.epochlog.connector.kafka.sink;
+
+import com.google.common.net.HostAndPort;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Locations;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.core.schema.Schema;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Creates sinks of type {@code kafka}. */
+public final class KafkaSinkFactory implements SinkFactory {
+  @Override
+  public String getType() {
+    return "kafka";
+  }
+
+  @Override
+  public Sink createSink(ConnectorOptions options, Schema schema) {
+    return new KafkaSink(KafkaSinkOptions.parseOptions(options, schema));
+  }
+
+  @Override
+  public Set<String> identifyTargets(ConnectorOptions options, Schema schema) {
+    KafkaSinkOptions parsed = KafkaSinkOptions.parseOptions(options, schema);
+    Set<String> targets = new HashSet<>();
+    for (HostAndPort server : KafkaSinkOptions.parseServers(parsed.client())) {
+      for (String host : Locations.resolveHost(server.getHost())) {
+        targets.add("topic %s at %s:%d".formatted(parsed.topic(), host, server.getPort()));
+      }
+    }
+    return targets;
+  }
+}

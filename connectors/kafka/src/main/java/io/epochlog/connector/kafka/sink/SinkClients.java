@@ -1,0 +1,160 @@
+package io.epochlog.connector.kafka.sink;
+
+import com.google.common.base.Throwables;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.kafka.common.KafkaErrors;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/** Owns the Kafka clients of one connection, and classifies their failures. Thread-safe. */
+final class SinkClients implements AutoCloseable {
+  static final int BUFFER_BYTES = 4 << 20;
+
+  private final KafkaSinkOptions options;
+  private final List<Runnable> abortActions = new CopyOnWriteArrayList<>();
+  private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
+  private volatile boolean isAborted;
+
+  /** Uses the clients, and returns a result. */
+  interface ClientQuery<T> {
+    T computeResult() throws IOException, ExecutionException, InterruptedException, SinkException;
+  }
+
+  /** Uses the clients. */
+  interface ClientCall {
+    void runCall() throws IOException, ExecutionException, InterruptedException, SinkException;
+  }
+
+  SinkClients(KafkaSinkOptions options) {
+    this.options = options;
+  }
+
+  Admin createAdmin() throws IOException {
+    Admin admin = Admin.create(loadProperties());
+    registerClient(() -> admin.close(Duration.ZERO), () -> admin.close(Duration.ZERO));
+    return admin;
+  }
+
+  KafkaProducer<byte[], byte[]> createProducer(String transactionalId) throws IOException {
+    Map<String, Object> properties = loadProperties();
+    properties.put("transactional.id", transactionalId);
+    properties.put("acks", "all");
+    properties.put("enable.idempotence", true);
+    properties.putIfAbsent("max.block.ms", options.timeout().toMillis());
+    properties.putIfAbsent("buffer.memory", BUFFER_BYTES);
+    properties.putIfAbsent("max.request.size", BUFFER_BYTES);
+    properties.putIfAbsent("batch.size", 64 << 10);
+    properties.putIfAbsent("compression.type", "lz4");
+    KafkaProducer<byte[], byte[]> producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+    // Within its timeout, close aborts an open transaction, for which consumers would wait.
+    registerClient(
+        () -> producer.close(Duration.ZERO), () -> producer.close(Duration.ofSeconds(1)));
+    return producer;
+  }
+
+  KafkaConsumer<String, byte[]> createConsumer(IsolationLevel isolation) throws IOException {
+    Map<String, Object> properties = loadProperties();
+    properties.put("isolation.level", isolation.toString());
+    properties.put("fetch.max.wait.ms", 10);
+    properties.put("max.partition.fetch.bytes", 256 << 10);
+    KafkaConsumer<String, byte[]> consumer =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new ByteArrayDeserializer());
+    registerClient(consumer::wakeup, () -> consumer.close(CloseOptions.timeout(Duration.ZERO)));
+    return consumer;
+  }
+
+  void runCall(ClientCall call) throws SinkException {
+    var _ =
+        computeResult(
+            () -> {
+              call.runCall();
+              return true;
+            });
+  }
+
+  <T> T computeResult(ClientQuery<T> query) throws SinkException {
+    try {
+      return query.computeResult();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw convertFailure(e);
+    } catch (IOException | ExecutionException | KafkaException | IllegalStateException e) {
+      throw convertFailure(e);
+    }
+  }
+
+  /** Makes a blocked call fail. */
+  void abortCalls() {
+    isAborted = true;
+    abortActions.forEach(Runnable::run);
+  }
+
+  @Override
+  public void close() {
+    closeActions.forEach(Runnable::run);
+  }
+
+  private void registerClient(Runnable abortAction, Runnable closeAction) {
+    abortActions.add(abortAction);
+    closeActions.add(closeAction);
+    if (isAborted) {
+      abortAction.run();
+    }
+  }
+
+  private Map<String, Object> loadProperties() throws IOException {
+    Map<String, Object> properties = options.client().loadProperties();
+    int timeoutMillis = (int) options.timeout().toMillis();
+    if (properties.putIfAbsent("request.timeout.ms", timeoutMillis) == null) {
+      properties.put("default.api.timeout.ms", timeoutMillis);
+    }
+    return properties;
+  }
+
+  /** The cause is omitted, because its message may quote a secret. */
+  private SinkException convertFailure(Exception failure) {
+    SinkException.Kind kind =
+        switch (Throwables.getRootCause(failure)) {
+          case ProducerFencedException _ -> SinkException.Kind.FENCED;
+          case RecordTooLargeException _,
+              InvalidRecordException _,
+              InvalidTopicException _,
+              PolicyViolationException _,
+              AuthorizationException _,
+              AuthenticationException _,
+              ConfigException _ ->
+              SinkException.Kind.REJECTED;
+          default -> SinkException.Kind.RETRYABLE;
+        };
+    return new SinkException(
+        kind,
+        "cannot write topic %s at %s: %s"
+            .formatted(
+                options.topic(),
+                options.client().servers(),
+                KafkaErrors.describeCause(options.timeout(), failure)),
+        null);
+  }
+}
