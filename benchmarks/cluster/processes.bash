@@ -119,13 +119,21 @@ is_upgraded() {
     [[ $(read_metric 'coordinator-.*' epochlog_under_replicated_blobs) == 0 ]]
 }
 
+# Prints the ids of the nodes in the order of an upgrade: the leader follows the other coordinators.
+# shellcheck disable=SC2016
+list_upgrade_order() {
+  local member
+  for member in $(list_processes 'coordinator-.*' '$1'); do
+    echo "$(read_metric "$member" epochlog_coordinator_leader) $member"
+  done | sort | cut -d' ' -f2
+  list_processes 'blob-.*' '$1'
+  list_processes 'worker-.*' '$1'
+}
+
 # Restarts the node with the current release, once its predecessor has restarted after the time $1.
 upgrade_node() {
   local predecessor
-  predecessor=$(for node_role in coordinator blob worker; do
-    # shellcheck disable=SC2016
-    list_processes "$node_role-.*" '$1'
-  done | awk -v id="$id" '$0 == id { print previous } { previous = $0 }')
+  predecessor=$(list_upgrade_order | awk -v id="$id" '$0 == id { print previous } { previous = $0 }')
   until ((EPOCHSECONDS >= $1)) && { [[ -z $predecessor ]] || is_upgraded "$predecessor" "$1"; }; do
     sleep 1
   done

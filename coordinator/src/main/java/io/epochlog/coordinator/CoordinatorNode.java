@@ -41,6 +41,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final RatisLog log;
   private final EventLoop loop;
   private final Coordinator coordinator;
+  private final WarmUpScheduler warmUp;
   private boolean closed;
 
   private CoordinatorNode(
@@ -48,10 +49,12 @@ public final class CoordinatorNode implements AutoCloseable {
       NodeRuntime runtime,
       RatisLog log,
       EventLoop loop,
-      Coordinator coordinator) {
+      Coordinator coordinator,
+      WarmUpScheduler warmUp) {
     this.directory = directory;
     this.loop = loop;
     this.coordinator = coordinator;
+    this.warmUp = warmUp;
     this.runtime = runtime;
     this.log = log;
   }
@@ -87,8 +90,9 @@ public final class CoordinatorNode implements AutoCloseable {
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(config.listenAddress(), log.routeRequests(coordinator));
       log.start(coordinator);
-      new WarmUpScheduler(runtime, endpoint.getLoop(), coordinator).start();
-      return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator);
+      WarmUpScheduler warmUp = new WarmUpScheduler(runtime, endpoint.getLoop(), coordinator);
+      warmUp.start();
+      return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator, warmUp);
     } catch (IOException | RuntimeException failure) {
       closeResources(directory, runtime, log);
       throw failure;
@@ -118,10 +122,15 @@ public final class CoordinatorNode implements AutoCloseable {
     return log.getFailure();
   }
 
-  /** Describes this node. The error is empty if it has caught up and knows a leader. */
+  /** Describes this node. The error is empty if it knows a leader, and is ready to succeed it. */
   public CompletableFuture<NodeStatus> describeNode() {
     return CompletableFuture.supplyAsync(
-        () -> NodeStatus.newBuilder().setError(log.findProblem()).build(), loop);
+        () -> NodeStatus.newBuilder().setError(findProblem()).build(), loop);
+  }
+
+  private String findProblem() {
+    String problem = log.findProblem();
+    return problem.isEmpty() && warmUp.isPending() ? "warming up the leader's code" : problem;
   }
 
   /** Answers a request from within this process. It fails with {@code NOT_LEADER} on a follower. */

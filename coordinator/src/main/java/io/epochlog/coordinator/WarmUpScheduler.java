@@ -13,29 +13,50 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Loads the leader's classes after the start, and has them compiled once the cluster is large. */
-record WarmUpScheduler(NodeRuntime runtime, EventLoop loop, Coordinator coordinator) {
+final class WarmUpScheduler {
   /** Lets the node join its group first. */
   private static final Duration FIRST_DELAY = Duration.ofSeconds(1);
 
   private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(3);
   private static final int LARGE_WRITER_COUNT = 32;
 
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final Coordinator coordinator;
+  private volatile boolean finished;
+
+  WarmUpScheduler(NodeRuntime runtime, EventLoop loop, Coordinator coordinator) {
+    this.runtime = runtime;
+    this.loop = loop;
+    this.coordinator = coordinator;
+  }
+
   void start() {
     loop.schedule(FIRST_DELAY, () -> warmUpLeader(1));
     loop.schedule(SIZE_CHECK_INTERVAL, this::checkClusterSize);
   }
 
-  private void checkClusterSize() {
+  /** Returns whether this follower of a large cluster has yet to finish its warm-up. */
+  boolean isPending() {
     ClusterState state = coordinator.getState();
-    if (coordinator.isLeading()
-        || state.getWorkers().size() * Math.max(1, state.getLogs().size()) < LARGE_WRITER_COUNT) {
+    return !finished
+        && !coordinator.isLeading()
+        && state.getWorkers().size() * Math.max(1, state.getLogs().size()) >= LARGE_WRITER_COUNT;
+  }
+
+  private void checkClusterSize() {
+    if (!isPending()) {
       loop.schedule(SIZE_CHECK_INTERVAL, this::checkClusterSize);
       return;
     }
     TaskExecutor executor = runtime.createBackgroundExecutor("warm-up", 1);
     warmUpLeader(LARGE_WRITER_COUNT)
         .thenRunAsync(WarmUpScheduler::warmUpRaft, executor)
-        .whenComplete((_, _) -> executor.close());
+        .whenComplete(
+            (_, _) -> {
+              finished = true;
+              executor.close();
+            });
   }
 
   /** The warm-up has its own thread, so that it delays no Raft request. */
