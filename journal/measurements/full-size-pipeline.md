@@ -10,3 +10,32 @@ Only separate machines answer these:
 The rehearsal on one machine (12 nodes, 50,000 rows/s) passed, but left the sizing open. The test machines' traffic passes through tunnels that use their cores, so: does one broker of 8 cores carry a sixth of the load, and does a one-core worker carry 16,700 Kafka rows a second? A pilot with 15% of the load and the same load for each machine answers that first: 18 workers, 12 PostgreSQL and 3 Valkey shards, 9 blob nodes, 8 producers and one broker.
 
 ## Attempts
+
+### Pilot
+
+`829ae992`, 55 machines, 300,000 rows/s, 11 core-hours. Its rows were not verified.
+
+| Machine | Busy |
+|---|---|
+| Worker | 25 to 32% |
+| PostgreSQL shard | 27 and 36% |
+| Valkey shard | 17% |
+| Producer of 37,500 rows/s | 25 and 38% |
+| Broker | 2.7 of 8 cores, and 2.9 at a 100 ms interval |
+
+Checkpoints had a p50 of 39 ms and a p99 of 116 ms. At 100 ms, Valkey's freshness had a p99 of 403 ms over 15 s. One worker was excluded three times for stolen processor time. So the full run got brokers of 6 cores and 40 producers, in place of 8 and 50. Nine blob nodes guaranteed the job 17.0 GiB, so 99 would barely hold 20 minutes, and the run got 111.
+
+### Upgrade
+
+From `8f9e56d6` to `496c10ae`, with a generator job at 2 million rows/s.
+
+I started the machines although `prepare-deployment` had just failed: it lost its defaults in a here-document, and the rehearsal had always set them. That wasted about 60 core-hours.
+
+**One checkpoint took 9,635 ms, so this attempt missed the gate.** The script restarted the coordinators in the order of their ids, and not the leader last as the manual says:
+
+1. coordinator-0 led, stopped, and returned as the new release (1,312 ms). It needed 16 s to catch up, while 231 nodes connected to its cold JVM, and then reported that it was ready.
+2. coordinator-1, now the leader, stopped 1.3 s later, and passed the leadership to coordinator-2, of the old release. The only follower had just begun its warm-up.
+3. After 3 s coordinator-2 gave up, with "it reaches 0 workers, and coordinator-0 reaches 98". I did not establish why it counted none.
+4. The cold coordinator-0 took over. It excluded 25 workers whose reports it had not yet read, and rolled back once more.
+
+Since `f79d9990`, `/readyz` waits for the warm-up, and the script restarts the leader last.
