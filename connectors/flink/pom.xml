@@ -10,7 +10,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>epochlog-flink</artifactId>
-  <description>A Flink sink. Jobs use the jar with the classifier "shaded".</description>
+  <description>The Flink sink and source. Jobs use the jar with the classifier "shaded".</description>
 
   <properties>
     <forkCount>0.15C</forkCount>
@@ -21,7 +21,7 @@
   </properties>
 
   <dependencies>
-    <!-- For RowData. The sink also runs without it. -->
+    <!-- For Flink SQL. The DataStream connectors also run without these two. -->
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-common</artifactId>
@@ -32,7 +32,7 @@
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-api-java-bridge</artifactId>
       <version>${flink.version}</version>
-      <scope>test</scope>
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
@@ -214,7 +214,7 @@
                     <include>CheckpointProtocolIT</include>
                     <include>OpenUpdateIT</include>
                     <include>PredecessorRestoreIT</include>
-                    <include>SqlChangelogIT</include>
+                    <include>Sql*IT</include>
                   </includes>
                   <groups>oldest-flink</groups>
                   <reportsDirectory>${project.build.directory}/failsafe-reports-oldest-flink</reportsDirectory>

@@ -274,7 +274,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     if (epoch > 0 && !flags.contains(SinkFlag.START_WITHOUT_STATE)) {
       throw new SuppressRestartsException(
           new IllegalStateException(
-              "the sink has no state, but job %s has already committed epoch %d; restore the newest checkpoint or savepoint, or use withStartWithoutState() if the input is new"
+              "the sink has no state, but job %s has already committed epoch %d; restore the newest checkpoint or savepoint, or use withStartWithoutState(), in SQL 'sink.start-without-state', if the input is new"
                   .formatted(address.jobName(), epoch)));
     }
     return head.checkpoint();

@@ -110,6 +110,15 @@ public final class EpochlogSink<T>
   }
 
   /**
+   * Returns a sink for rows that are all inserts, which saves the operator that pairs updates. A
+   * row of another kind fails the job.
+   */
+  public EpochlogSink<T> withInsertOnlyInput() {
+    return new EpochlogSink<>(
+        address, keySelector, new InsertOnlyMapper<>(mapper), flags, updateTimeout);
+  }
+
+  /**
    * Returns a sink that may start without a checkpoint or savepoint although the log has rows. By
    * default that is refused, because a source that starts over would write its rows twice.
    */
@@ -172,7 +181,9 @@ public final class EpochlogSink<T>
     JobValidation.verifyLogHasOneSink(input.getExecutionEnvironment(), address);
     stagingLimitPolicy = JobValidation.selectStagingLimitPolicy(input);
     graphToken = new SecureRandom().nextLong();
-    hasPairer = overridesGetOperation() || RowKinds.mayHaveKind(input.getType());
+    hasPairer =
+        !(mapper instanceof InsertOnlyMapper)
+            && (overridesGetOperation() || RowKinds.mayHaveKind(input.getType()));
     DataStream<T> partitioned =
         flags.contains(SinkFlag.PARTITIONED_INPUT) ? input : partitionByKey(input);
     if (!hasPairer) {

@@ -7,14 +7,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Names a job and the file, on each task manager, that says how to reach its cluster. */
-record LogAddress(String configFile, String jobName) implements Serializable {
+public record LogAddress(String configFile, String jobName) implements Serializable {
   static {
     // Netty never removes its Flight Recorder listener, which would keep each job's class loader.
     // The shaded jar relocates this name, so that it affects no other copy of Netty.
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
   }
 
-  LogClient connect() {
+  /** Returns a new client, which the caller closes. */
+  public LogClient connect() {
     return LogClient.connect(Path.of(configFile), jobName);
   }
 

@@ -254,7 +254,7 @@ final class UpdatePairer<T> extends AbstractStreamOperator<Either<T, byte[]>>
       }
       checkState(
           flags.contains(SinkFlag.DELETE_ON_UPDATE_TIMEOUT),
-          "an UPDATE_BEFORE has had no later record of its key for the update timeout of %s ms, or until the end of the input, so an upsert sink of job %s would delete that key. If the key is to be deleted, as after a key change or a filter, restore the newest checkpoint with withDeleteOnUpdateTimeout(); a stream that emits DELETE for such keys needs no option. If the source can stall within an update, raise withUpdateTimeout, and stop the job without --drain",
+          "an UPDATE_BEFORE has had no later record of its key for the update timeout of %s ms, or until the end of the input, so an upsert sink of job %s would delete that key. If the key is to be deleted, as after a key change or a filter, restore the newest checkpoint with withDeleteOnUpdateTimeout(), in SQL 'sink.delete-on-update-timeout'; a stream that emits DELETE for such keys needs no option. If the source can stall within an update, raise withUpdateTimeout, in SQL 'sink.update-timeout', and stop the job without --drain",
           timeout.toMillis(),
           address.jobName());
       heldRecords.remove();

@@ -10,6 +10,10 @@ import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.consumer.Barrier;
+import io.epochlog.client.consumer.LogReader;
+import io.epochlog.client.consumer.ReaderConfig;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.tls.Role;
@@ -25,9 +29,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
 
 /** A small cluster of real processes with TLS, whose external jobs write to SQLite. */
 final class LogFixture implements AutoCloseable {
@@ -90,6 +97,45 @@ final class LogFixture implements AutoCloseable {
 
   String getConfigFile() {
     return cluster.getClientConfigFile().resolveSibling("writer.yaml").toString();
+  }
+
+  String getConsumerConfigFile() {
+    return cluster.getClientConfigFile().resolveSibling("consumer.yaml").toString();
+  }
+
+  /** Returns the saved rows that a consumer has not committed. */
+  List<Row> readRows(String jobName, String consumerName) throws InterruptedException {
+    List<Row> result = new ArrayList<>();
+    try (LogReader reader =
+        LogReader.open(
+            ReaderConfig.create(Path.of(getConsumerConfigFile()), jobName, consumerName))) {
+      AtomicLong epoch = new AtomicLong(reader.getStart().getEpoch());
+      LogReader.Handler handler =
+          new LogReader.Handler() {
+            @Override
+            public void handleRows(RowBatch rows) {
+              for (int index = 0; index < rows.getRowCount(); index++) {
+                Row row =
+                    new Row(
+                        RowKind.valueOf(rows.getOperation(index).name()),
+                        rows.getSchema().getColumnCount());
+                for (int column = 0; column < row.getArity(); column++) {
+                  row.setField(column, rows.getColumn(column).getObject(index));
+                }
+                result.add(row);
+              }
+            }
+
+            @Override
+            public void handleBarrier(Barrier barrier) {
+              epoch.set(barrier.getEpoch());
+            }
+          };
+      while (epoch.get() < reader.getHeadEpoch()) {
+        reader.pollRows(Duration.ofSeconds(1), handler);
+      }
+    }
+    return result;
   }
 
   /** Submits a job with the columns of {@link CountingJob}, and returns its name. */

@@ -1,0 +1,158 @@
+package io.epochlog.connector.flink.table;
+
+import io.epochlog.connector.flink.EpochlogSink;
+import io.epochlog.connector.flink.RowMapper;
+import io.epochlog.core.row.RowBuilder;
+import java.util.List;
+import java.util.Optional;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.DataStreamSink;
+import org.apache.flink.streaming.api.datastream.KeyedStream;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.table.api.ValidationException;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.connector.ProviderContext;
+import org.apache.flink.table.connector.sink.DataStreamSinkProvider;
+import org.apache.flink.table.connector.sink.DynamicTableSink;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.factories.FactoryUtil;
+import org.apache.flink.types.RowKind;
+
+/**
+ * Writes a table through an {@link EpochlogSink}. Every update retracts its former row, whichever
+ * sinks the job has now, so a grouped sink can be added at any time.
+ */
+final class EpochlogTableSink implements DynamicTableSink {
+  private final ReadableConfig options;
+  private final List<TableColumn> columns;
+  private final TableKey key;
+  private final boolean hasPrimaryKey;
+  private final boolean hasUpsertSink;
+
+  /**
+   * The planner tells the input's kinds only through {@link #getChangelogMode}, which it calls
+   * before it asks for the provider.
+   */
+  private boolean hasUpdates = true;
+
+  EpochlogTableSink(
+      ReadableConfig options,
+      List<TableColumn> columns,
+      TableKey key,
+      boolean hasPrimaryKey,
+      boolean hasUpsertSink) {
+    this.options = options;
+    this.columns = columns;
+    this.key = key;
+    this.hasPrimaryKey = hasPrimaryKey;
+    this.hasUpsertSink = hasUpsertSink;
+  }
+
+  /**
+   * Flink 2 repairs the order of a key's changes, as after a join, only for an upsert stream. So a
+   * table with a primary key requests that, and a {@link RetractionGenerator} completes it.
+   */
+  @Override
+  public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
+    hasUpdates = !requestedMode.containsOnly(RowKind.INSERT);
+    if (!hasUpdates) {
+      return requestedMode;
+    }
+    return hasPrimaryKey ? ChangelogMode.upsert() : ChangelogMode.all();
+  }
+
+  @Override
+  public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
+    if (hasUpdates && hasUpsertSink && !hasPrimaryKey) {
+      throw new ValidationException(
+          "the query has updates and job %s has an upsert sink; declare the job's key as the table's PRIMARY KEY, so that Flink orders the changes of each key"
+              .formatted(options.get(EpochlogTableFactory.JOB)));
+    }
+    return new DataStreamSinkProvider() {
+      @Override
+      public DataStreamSink<?> consumeDataStream(
+          ProviderContext provider, DataStream<RowData> input) {
+        return addSink(input);
+      }
+
+      @Override
+      public Optional<Integer> getParallelism() {
+        return options.getOptional(FactoryUtil.SINK_PARALLELISM);
+      }
+    };
+  }
+
+  @Override
+  public DynamicTableSink copy() {
+    return new EpochlogTableSink(options, columns, key, hasPrimaryKey, hasUpsertSink);
+  }
+
+  @Override
+  public String asSummaryString() {
+    return EpochlogTableFactory.IDENTIFIER;
+  }
+
+  private DataStreamSink<?> addSink(DataStream<RowData> input) {
+    // These ids do not depend on the plan, so the sink's state survives a change of the query.
+    String uid = "epochlog sink " + options.get(EpochlogTableFactory.JOB);
+    int parallelism =
+        options
+            .getOptional(FactoryUtil.SINK_PARALLELISM)
+            .orElse(input.getExecutionEnvironment().getParallelism());
+    if (!hasUpdates || !hasPrimaryKey) {
+      return input
+          .sinkTo(hasUpdates ? createSink() : createSink().withInsertOnlyInput())
+          .uid(uid)
+          .name(uid)
+          .setParallelism(parallelism);
+    }
+    KeyedStream<RowData, Integer> keyed = input.keyBy(key, Types.INT);
+    // The shuffle stays aligned, like that of EpochlogSink, which it replaces.
+    ((PartitionTransformation<?>) keyed.getTransformation())
+        .getPartitioner()
+        .disableUnalignedCheckpoints();
+    return keyed
+        .process(new RetractionGenerator(key, input.getType()), input.getType())
+        .name("Retraction generator")
+        .uid(uid + ": retractions")
+        .setParallelism(parallelism)
+        .sinkTo(createSink().withPartitionedInput())
+        .uid(uid)
+        .name(uid)
+        .setParallelism(parallelism);
+  }
+
+  private EpochlogSink<RowData> createSink() {
+    EpochlogSink<RowData> sink =
+        new EpochlogSink<>(
+            options.get(EpochlogTableFactory.CONFIG),
+            options.get(EpochlogTableFactory.JOB),
+            key,
+            new Mapper(columns));
+    sink =
+        options
+            .getOptional(EpochlogTableFactory.UPDATE_TIMEOUT)
+            .map(sink::withUpdateTimeout)
+            .orElse(sink);
+    if (options.get(EpochlogTableFactory.START_WITHOUT_STATE)) {
+      sink = sink.withStartWithoutState();
+    }
+    if (options.get(EpochlogTableFactory.DISCARD_PENDING_CHECKPOINT)) {
+      sink = sink.withDiscardPendingCheckpoint();
+    }
+    return options.get(EpochlogTableFactory.DELETE_ON_UPDATE_TIMEOUT)
+        ? sink.withDeleteOnUpdateTimeout()
+        : sink;
+  }
+
+  private record Mapper(List<TableColumn> columns) implements RowMapper<RowData> {
+    @Override
+    public void setColumns(RowData record, RowBuilder row) {
+      for (TableColumn column : columns) {
+        column.writeValue(record, row);
+      }
+    }
+  }
+}
