@@ -214,6 +214,7 @@
                     <include>CheckpointProtocolIT</include>
                     <include>OpenUpdateIT</include>
                     <include>PredecessorRestoreIT</include>
+                    <include>SourceModelIT</include>
                     <include>Sql*IT</include>
                   </includes>
                   <groups>oldest-flink</groups>

@@ -86,12 +86,8 @@ public final class LogReader implements AutoCloseable {
     Endpoint endpoint = runtime.createEndpoint("epochlog-reader-" + config.readerIndex());
     loop = endpoint.getLoop();
     coordinator = new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom());
-    DescribeConsumerRequest.Builder names =
-        DescribeConsumerRequest.newBuilder()
-            .setJobName(config.jobName())
-            .setSinkName(config.consumerName());
     DescribeConsumerResponse consumer =
-        sendRequest(Request.newBuilder().setDescribeConsumer(names)).getDescribeConsumer();
+        sendRequest(createDescribeRequest(config)).getDescribeConsumer();
     checkArgument(
         config.readerCount() <= consumer.getVnodeCount(),
         "readerCount is %s, but the job has only %s vnodes",
@@ -156,6 +152,23 @@ public final class LogReader implements AutoCloseable {
     } catch (RuntimeException | InterruptedException e) {
       runtime.close();
       throw e;
+    }
+  }
+
+  /** Returns the schema that a reader would have, and supersedes no reader. */
+  public static Schema fetchSchema(ReaderConfig config) {
+    try (NodeRuntime runtime = new NettyRuntime(config.cluster())) {
+      Endpoint endpoint = runtime.createEndpoint("epochlog-reader");
+      DescribeConsumerResponse consumer =
+          BlockingCalls.callCoordinator(
+                  endpoint.getLoop(),
+                  new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom()),
+                  createDescribeRequest(config).build(),
+                  config.timeout())
+              .getDescribeConsumer();
+      return new SinkQuery(
+              Schemas.fromMessage(consumer.getJob().getSchema()), consumer.getConnector())
+          .getOutputSchema();
     }
   }
 
@@ -236,6 +249,14 @@ public final class LogReader implements AutoCloseable {
       CompletableFuture.runAsync(session::close, loop).join();
       runtime.close();
     }
+  }
+
+  private static Request.Builder createDescribeRequest(ReaderConfig config) {
+    return Request.newBuilder()
+        .setDescribeConsumer(
+            DescribeConsumerRequest.newBuilder()
+                .setJobName(config.jobName())
+                .setSinkName(config.consumerName()));
   }
 
   private Work takeWork() {

@@ -97,11 +97,19 @@ record ConsumerRequests(Term term, Function<SinkTaskId, ReaderController> reader
                         "job %s has no sink named %s",
                         request.getJobName(),
                         request.getSinkName()));
+    require(
+        sink.getSpec().getConsumer(),
+        ErrorCode.FAILED_PRECONDITION,
+        "sink %s has the type %s; expected the type consumer",
+        request.getSinkName(),
+        sink.getSpec().getConnector().getType());
     return DescribeConsumerResponse.newBuilder()
         .setLogId(log.getId().toString())
         .setSinkId(sink.getId().toString())
         .setGeneration(sink.getReaders().getGeneration().value())
         .setVnodeCount(log.getSpec().getVnodeCount())
+        .setJob(log.getSpec().toBuilder().clearSource())
+        .setConnector(sink.getSpec().getConnector())
         .build();
   }
 }

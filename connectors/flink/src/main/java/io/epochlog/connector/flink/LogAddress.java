@@ -1,5 +1,6 @@
 package io.epochlog.connector.flink;
 
+import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.rpc.config.ClusterConfig;
 import java.io.Serializable;
@@ -17,6 +18,11 @@ public record LogAddress(String configFile, String jobName) implements Serializa
   /** Returns a new client, which the caller closes. */
   public LogClient connect() {
     return LogClient.connect(Path.of(configFile), jobName);
+  }
+
+  /** Returns the settings of the only reader of a consumer. */
+  public ReaderConfig createReaderConfig(String consumerName) {
+    return ReaderConfig.create(Path.of(configFile), jobName, consumerName);
   }
 
   boolean isSameLog(LogAddress other) {

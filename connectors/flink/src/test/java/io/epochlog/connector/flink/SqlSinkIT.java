@@ -156,7 +156,11 @@ class SqlSinkIT {
 
   /** Each expected row is 1000 times its id, plus its total. */
   private void assertTable(Long... expectedRows) throws SQLException {
-    fixture.waitForJob(jobName, job -> job.getBacklogRows() == 0);
+    fixture.waitForJob(
+        jobName,
+        job ->
+            job.getSinksList().stream()
+                .anyMatch(sink -> sink.getCommittedRows() == job.getSavedRows()));
     assertThat(fixture.queryValues(jobName, "SELECT 1000 * id + total FROM totals ORDER BY 1"))
         .containsExactly(expectedRows);
   }

@@ -1,25 +1,37 @@
 package io.epochlog.connector.flink.table;
 
+import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.connector.flink.LogAddress;
+import io.epochlog.core.schema.Schema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ReadableConfig;
+import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.catalog.UniqueConstraint;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
+import org.apache.flink.table.connector.source.DynamicTableSource;
 import org.apache.flink.table.factories.DynamicTableSinkFactory;
+import org.apache.flink.table.factories.DynamicTableSourceFactory;
 import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.table.types.logical.RowType;
 
 /** Creates the sinks and sources of tables with {@code 'connector' = 'epochlog'}. */
-public final class EpochlogTableFactory implements DynamicTableSinkFactory {
+public final class EpochlogTableFactory
+    implements DynamicTableSinkFactory, DynamicTableSourceFactory {
   static final String IDENTIFIER = "epochlog";
   static final ConfigOption<String> CONFIG =
       ConfigOptions.key("config").stringType().noDefaultValue();
   static final ConfigOption<String> JOB = ConfigOptions.key("job").stringType().noDefaultValue();
+  static final ConfigOption<String> CONSUMER =
+      ConfigOptions.key("consumer").stringType().noDefaultValue();
+  static final ConfigOption<EpochlogTableSource.Mode> CHANGELOG_MODE =
+      ConfigOptions.key("scan.changelog-mode")
+          .enumType(EpochlogTableSource.Mode.class)
+          .noDefaultValue();
   static final ConfigOption<Boolean> START_WITHOUT_STATE = createFlag("sink.start-without-state");
   static final ConfigOption<Boolean> DISCARD_PENDING_CHECKPOINT =
       createFlag("sink.discard-pending-checkpoint");
@@ -41,6 +53,8 @@ public final class EpochlogTableFactory implements DynamicTableSinkFactory {
   @Override
   public Set<ConfigOption<?>> optionalOptions() {
     return Set.of(
+        CONSUMER,
+        CHANGELOG_MODE,
         FactoryUtil.SINK_PARALLELISM,
         START_WITHOUT_STATE,
         DISCARD_PENDING_CHECKPOINT,
@@ -63,6 +77,37 @@ public final class EpochlogTableFactory implements DynamicTableSinkFactory {
           !primaryKey.isEmpty(),
           log.getSinkRequirements().requiresPairedUpdates());
     }
+  }
+
+  @Override
+  public DynamicTableSource createDynamicTableSource(Context context) {
+    ReadableConfig options = validateOptions(context);
+    String consumerName =
+        options
+            .getOptional(CONSUMER)
+            .orElseThrow(
+                () ->
+                    new ValidationException(
+                        "to read this table, set 'consumer' to the name of a sink of type consumer"));
+    Schema schema =
+        LogReader.fetchSchema(
+            new LogAddress(options.get(CONFIG), options.get(JOB)).createReaderConfig(consumerName));
+    List<TableColumn> columns =
+        TableColumn.matchColumns(getRowType(context), schema, TableColumn.Direction.READ);
+    List<String> primaryKey = getPrimaryKey(context);
+    List<TableColumn> keyColumns =
+        primaryKey.isEmpty()
+            ? List.of()
+            : TableKey.matchKey(columns, primaryKey, schema.key()).columns();
+    EpochlogTableSource.Mode mode =
+        options
+            .getOptional(CHANGELOG_MODE)
+            .orElse(
+                primaryKey.isEmpty()
+                    ? EpochlogTableSource.Mode.APPEND
+                    : EpochlogTableSource.Mode.UPSERT);
+    return new EpochlogTableSource(
+        options, getRowType(context), new EpochlogTableSource.Reader(columns, keyColumns, mode));
   }
 
   private ReadableConfig validateOptions(Context context) {

@@ -1,0 +1,256 @@
+package io.epochlog.connector.flink.source;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochlog.client.consumer.Barrier;
+import io.epochlog.client.consumer.LogReader;
+import io.epochlog.client.consumer.ReaderConfig;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.flink.api.connector.source.ReaderOutput;
+import org.apache.flink.api.connector.source.SourceEvent;
+import org.apache.flink.api.connector.source.SourceReader;
+import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.core.io.InputStatus;
+import org.apache.flink.runtime.execution.SuppressRestartsException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Emits one subtask's vnodes. A fetch thread polls the {@link LogReader}, so that neither a large
+ * epoch nor a slow blob node delays a checkpoint.
+ */
+final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
+  private static final int QUEUE_CAPACITY = 4;
+  private static final int MAX_CHUNK_ROW_COUNT = 4096;
+
+  /** What the fetch thread passes to the task thread. */
+  private interface Step<T> {
+    /** Emits at most one record, and returns whether the step is complete. */
+    boolean runStep(ReaderOutput<T> output);
+  }
+
+  private final SourceReaderContext context;
+  private final ReaderConfig config;
+  private final RowReader<T> rowReader;
+  private final BlockingQueue<Step<T>> steps = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
+  private final ExecutorService fetchThread =
+      Executors.newSingleThreadExecutor(
+          new ThreadFactoryBuilder().setNameFormat("epochlog-fetch").setDaemon(true).build());
+  private volatile CompletableFuture<Void> availability = new CompletableFuture<>();
+  private volatile @Nullable LogReader reader;
+
+  // The remaining fields are confined to the task thread.
+  private final NavigableMap<Long, Barrier> barriersByCheckpointId = new TreeMap<>();
+
+  /** The state until the reader is open. */
+  private List<ReadProgress> restored = List.of();
+
+  private @Nullable Step<T> currentStep;
+  private @Nullable Barrier lastBarrier;
+  private int firstVnode;
+  private long[] nextSequences = new long[0];
+  private boolean hasEnded;
+
+  SubtaskReader(SourceReaderContext context, ReaderConfig config, RowReader<T> rowReader) {
+    this.context = context;
+    this.config = config;
+    this.rowReader = rowReader;
+  }
+
+  /** Flink calls this once, before {@link #start}. The enumerator assigns no splits. */
+  @Override
+  public void addSplits(List<ReadProgress> splits) {
+    restored = List.copyOf(splits);
+  }
+
+  @Override
+  public void notifyNoMoreSplits() {}
+
+  @Override
+  public void start() {
+    context.sendSourceEventToCoordinator(new ProgressList(restored));
+  }
+
+  @Override
+  public void handleSourceEvents(SourceEvent event) {
+    restored = ((ProgressList) event).entries();
+    List<String> positions = restored.stream().map(ReadProgress::position).toList();
+    fetchThread.execute(() -> fetchRows(positions));
+  }
+
+  @Override
+  public InputStatus pollNext(ReaderOutput<T> output) {
+    Step<T> step = currentStep != null ? currentStep : steps.poll();
+    if (step != null) {
+      currentStep = step.runStep(output) ? null : step;
+      return InputStatus.MORE_AVAILABLE;
+    }
+    return hasEnded ? InputStatus.END_OF_INPUT : InputStatus.NOTHING_AVAILABLE;
+  }
+
+  @Override
+  public CompletableFuture<Void> isAvailable() {
+    if (availability.isDone()) {
+      availability = new CompletableFuture<>();
+    }
+    if (currentStep != null || !steps.isEmpty() || hasEnded) {
+      availability.complete(null);
+    }
+    return availability;
+  }
+
+  @Override
+  public List<ReadProgress> snapshotState(long checkpointId) {
+    if (lastBarrier == null) {
+      return restored;
+    }
+    barriersByCheckpointId.put(checkpointId, lastBarrier);
+    return List.of(
+        new ReadProgress(
+            lastBarrier.getPosition(), firstVnode, List.copyOf(Longs.asList(nextSequences))));
+  }
+
+  /**
+   * Waits for the commit, because Flink discards a subtask's state once it has finished. A restore
+   * then starts its vnodes at that commit.
+   */
+  @Override
+  public void notifyCheckpointComplete(long checkpointId) {
+    Barrier barrier = barriersByCheckpointId.get(checkpointId);
+    barriersByCheckpointId.headMap(checkpointId, /* inclusive= */ true).clear();
+    if (barrier != null) {
+      requireNonNull(reader).commitBarrier(barrier);
+    }
+  }
+
+  @Override
+  public void close() {
+    fetchThread.shutdownNow();
+    Uninterruptibles.awaitTerminationUninterruptibly(fetchThread);
+    LogReader open = reader;
+    if (open != null) {
+      open.close();
+    }
+  }
+
+  private void fetchRows(List<String> positions) {
+    try {
+      LogReader open = openReader(positions);
+      reader = open;
+      addAction(() -> startVnodes(open.getVnodes(), open.getStart()));
+      LogReader.Handler handler =
+          new LogReader.Handler() {
+            @Override
+            public void handleRows(RowBatch rows) {
+              for (int from = 0; from < rows.getRowCount(); from += MAX_CHUNK_ROW_COUNT) {
+                addStep(
+                    new Chunk(
+                        rows, from, Math.min(from + MAX_CHUNK_ROW_COUNT, rows.getRowCount())));
+              }
+            }
+
+            @Override
+            public void handleBarrier(Barrier barrier) {
+              addAction(() -> lastBarrier = barrier);
+            }
+          };
+      while (!fetchThread.isShutdown() && !open.hasEnded()) {
+        open.pollRows(POLL_TIMEOUT, handler);
+      }
+      addAction(() -> hasEnded = true);
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    } catch (RuntimeException | Error failure) {
+      addAction(
+          () -> {
+            throw failure;
+          });
+    }
+  }
+
+  private LogReader openReader(List<String> positions) throws InterruptedException {
+    try {
+      return LogReader.open(config.withPositions(positions));
+    } catch (IllegalArgumentException refusal) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "the source cannot read consumer %s: %s. Restore the newest checkpoint or savepoint, and give each source its own consumer"
+                  .formatted(config.consumerName(), refusal.getMessage())));
+    }
+  }
+
+  private void startVnodes(VnodeRange vnodes, Barrier start) {
+    firstVnode = vnodes.start();
+    nextSequences = new long[vnodes.getSize()];
+    for (ReadProgress entry : restored) {
+      int end = Math.min(vnodes.end(), entry.firstVnode() + entry.nextSequences().size());
+      for (int vnode = Math.max(firstVnode, entry.firstVnode()); vnode < end; vnode++) {
+        long stored = entry.nextSequences().get(vnode - entry.firstVnode());
+        nextSequences[vnode - firstVnode] = Math.max(nextSequences[vnode - firstVnode], stored);
+      }
+    }
+    lastBarrier = start;
+    restored = List.of();
+  }
+
+  private void addAction(Runnable action) {
+    addStep(
+        output -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private void addStep(Step<T> step) {
+    try {
+      if (!fetchThread.isShutdown()) {
+        steps.put(step);
+        availability.complete(null);
+      }
+    } catch (InterruptedException closing) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Consecutive rows, which the fetch thread converts and the task thread emits. */
+  private final class Chunk implements Step<T> {
+    private final List<@Nullable T> records;
+    private final int[] vnodes;
+    private final long[] sequences;
+    private int index;
+
+    Chunk(RowBatch rows, int fromRow, int toRow) {
+      vnodes = Arrays.copyOfRange(rows.getVnodes(), fromRow, toRow);
+      sequences = Arrays.copyOfRange(rows.getSequences(), fromRow, toRow);
+      records = new ArrayList<>(vnodes.length);
+      for (int row = fromRow; row < toRow; row++) {
+        records.add(rowReader.readRecord(rows, row));
+      }
+    }
+
+    @Override
+    public boolean runStep(ReaderOutput<T> output) {
+      T record = records.get(index);
+      if (record != null && sequences[index] >= nextSequences[vnodes[index] - firstVnode]) {
+        nextSequences[vnodes[index] - firstVnode] = sequences[index] + 1;
+        output.collect(record);
+      }
+      return ++index == vnodes.length;
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.epochlog.connector.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.types.Row;
+import org.apache.flink.util.CloseableIterator;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** {@code SELECT} from a table of the SQL connector, which the SQL sink has written. */
+@Timeout(300)
+@Tag("oldest-flink")
+class SqlSourceIT {
+  private static final String COLUMNS = "id BIGINT, total BIGINT";
+
+  @AutoClose private static LogFixture fixture;
+
+  private String jobName;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = new LogFixture();
+  }
+
+  @Test
+  void readsEveryTypeAsItWasWritten() throws Exception {
+    List<List<String>> types =
+        List.of(
+            List.of("boolean", "BOOLEAN", "TRUE"),
+            List.of("int8", "TINYINT", "-128"),
+            List.of("int16", "SMALLINT", "-300"),
+            List.of("int32", "INT", "70000"),
+            List.of("int64", "BIGINT", "5000000000"),
+            List.of("float32", "FLOAT", "1.5"),
+            List.of("float64", "DOUBLE", "-2.25"),
+            List.of("decimal(9,2)", "DECIMAL(9,2)", "-1.20"),
+            List.of("decimal(30,3)", "DECIMAL(30,3)", "'12345678901234567890.123'"),
+            List.of("string", "STRING", "'né'"),
+            List.of("bytes", "BYTES", "x'ff00'"),
+            List.of("uuid", "STRING", "'123e4567-e89b-12d3-a456-426614174000'"),
+            List.of("json", "STRING", "'{\"a\": [1]}'"),
+            List.of("date", "DATE", "'1969-12-31'"),
+            List.of("timestamp", "TIMESTAMP(6)", "'1969-12-31 23:59:59.999999'"),
+            List.of("timestamp", "TIMESTAMP_LTZ(6)", "'2026-01-02 03:04:05.123456'"));
+    Function<String, String> formatColumns =
+        format ->
+            IntStream.range(0, types.size())
+                .mapToObj(
+                    index -> format.replace("#", "c" + index).formatted(types.get(index).toArray()))
+                .collect(Collectors.joining(", "));
+    submitJob("columns: [%s]".formatted(formatColumns.apply("{name: #, type: '%1$s'}")));
+    String columns = formatColumns.apply("# %2$s");
+    String values =
+        "VALUES (%s), (%s)"
+            .formatted(
+                formatColumns.apply("CAST(%3$s AS %2$s)"),
+                formatColumns.apply("CAST(NULL AS %2$s)"));
+
+    createTable(columns, fixture.getConfigFile(), "").executeSql("INSERT INTO t " + values).await();
+
+    assertThat(collectRows(createSource(columns, ""), "SELECT * FROM t", 2))
+        .containsExactlyInAnyOrderElementsOf(collectRows(createSource(columns, ""), values, 2));
+    assertThatThrownBy(() -> createSource("c14 TIMESTAMP(3)", "").explainSql("SELECT * FROM t"))
+        .hasStackTraceContaining("declare it as TIMESTAMP_LTZ(6)");
+    assertThatThrownBy(() -> collectRows(createSource("c3 INT NOT NULL", ""), "SELECT * FROM t", 2))
+        .hasStackTraceContaining("column c3 has a null");
+  }
+
+  @Test
+  void readsUpdatesOnlyIfTheTableDeclaresThem() throws Exception {
+    submitJob("key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]");
+    createTable(COLUMNS, fixture.getConfigFile(), "")
+        .executeSql("INSERT INTO t SELECT id, COUNT(*) FROM (VALUES 7, 7) AS v (id) GROUP BY id")
+        .await();
+
+    for (TableEnvironment tables :
+        List.of(
+            createSource(COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED", ""),
+            createSource(COLUMNS, ", 'scan.changelog-mode' = 'retract'"))) {
+      assertThat(collectRows(tables, "SELECT * FROM t", 3))
+          .map(Row::toString)
+          .containsExactly("+I[7, 1]", "-U[7, 1]", "+U[7, 2]");
+    }
+    assertThatThrownBy(() -> collectRows(createSource(COLUMNS, ""), "SELECT * FROM t", 3))
+        .hasStackTraceContaining("the table expects only inserts");
+  }
+
+  private void submitJob(String schema) throws IOException {
+    jobName =
+        fixture.submitJob(
+            "1GiB",
+            """
+            schema: {%s}
+            sinks: [{name: local, type: sqlite, path: %s.db, table: t}, {name: reader, type: consumer}]
+            """
+                .formatted(schema, fixture.getNextJobName()));
+  }
+
+  private TableEnvironment createSource(String columns, String options) {
+    return createTable(
+        columns, fixture.getConsumerConfigFile(), ", 'consumer' = 'reader'" + options);
+  }
+
+  /** Without checkpoints a source commits nothing, so each query reads all rows. */
+  private TableEnvironment createTable(String columns, String configFile, String options) {
+    TableEnvironment tables =
+        TableEnvironment.create(Configuration.fromMap(Map.of("parallelism.default", "2")));
+    tables.executeSql(
+        "CREATE TABLE t (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)"
+            .formatted(columns, configFile, jobName, options));
+    return tables;
+  }
+
+  private static List<Row> collectRows(TableEnvironment tables, String query, int rowCount)
+      throws Exception {
+    try (CloseableIterator<Row> rows = tables.executeSql(query).collect()) {
+      return Stream.generate(rows::next).limit(rowCount).toList();
+    }
+  }
+}
