@@ -54,8 +54,8 @@ final class MeasuredCluster implements AutoCloseable {
     Path file =
         Files.writeString(
             directory.resolve(name + ".yaml"),
-            "name: %s%nbacklog_cap: 2GiB%nparallelism: %d%nsinks: [{name: check, type: digest, url: '%s'}]%n%s"
-                .formatted(name, FormatsCommand.SPLIT_COUNT, url, yaml));
+            "name: %s%nbacklog_cap: 2GiB%nparallelism: %d%nsinks: [{name: check, type: digest, url: '%s', table: %s}]%n%s"
+                .formatted(name, FormatsCommand.SPLIT_COUNT, url, DigestTable.DEFAULT_NAME, yaml));
     Duration before = measureCpuTime();
     runCommand("job", "submit", file.toString());
     runCommand("job", "wait", name);

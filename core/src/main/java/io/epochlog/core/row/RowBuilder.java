@@ -9,8 +9,8 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the row that {@link RowBatch#beginRow} started. Columns may be set in any order, and one
@@ -28,36 +28,53 @@ public final class RowBuilder {
   private final KeyHasher keyHasher;
   private final int[] keyIndexes;
   private final ColumnType[] types;
-
-  /**
-   * The long vector of each column that accepts every long value, and null for the other columns.
-   */
-  private final long[] @Nullable [] longVectors;
-
-  /** A column is assigned while its element equals {@link #rowVersion}, so no row resets them. */
-  private final long[] columnVersions;
+  private final ColumnState[] states;
 
   private long rowVersion;
   private int assignedCount;
   private int row = NO_ROW;
   private long variableWidthBytes;
 
+  /** All that a setter needs of one column, so that it takes one array access. */
+  private static final class ColumnState {
+    final Kind kind;
+
+    /** The bits of a long that the column's integers lack, or -1 if it holds no integers. */
+    final int unusedBitCount;
+
+    long[] firstVector = new long[0];
+
+    /** The column is assigned while this equals {@code rowVersion}, so no row resets it. */
+    long version;
+
+    ColumnState(Kind kind) {
+      this.kind = kind;
+      unusedBitCount =
+          switch (kind) {
+            case INT8 -> Long.SIZE - Byte.SIZE;
+            case INT16 -> Long.SIZE - Short.SIZE;
+            case INT32, DATE -> Long.SIZE - Integer.SIZE;
+            case INT64, TIMESTAMP -> 0;
+            default -> -1;
+          };
+    }
+  }
+
   RowBuilder(RowBatch batch) {
     this.batch = batch;
     keyHasher = new KeyHasher(batch.getSchema());
     keyIndexes = batch.getSchema().getKeyIndexes();
     types = batch.getSchema().columns().stream().map(c -> c.type()).toArray(ColumnType[]::new);
-    longVectors = new long[types.length][];
-    columnVersions = new long[types.length];
+    states =
+        Arrays.stream(types).map(type -> new ColumnState(type.kind())).toArray(ColumnState[]::new);
     refreshLongVectors();
   }
 
   /** Must be called after the batch has replaced its arrays. */
   void refreshLongVectors() {
     for (int column = 0; column < types.length; column++) {
-      Kind kind = types[column].kind();
-      if (kind == Kind.INT64 || kind == Kind.TIMESTAMP) {
-        longVectors[column] = batch.getColumn(column).getLongVector(0);
+      if (!types[column].isVariableWidth()) {
+        states[column].firstVector = batch.getColumn(column).getLongVector(0);
       }
     }
   }
@@ -76,7 +93,7 @@ public final class RowBuilder {
       if (types[column].isVariableWidth()) {
         variableWidthBytes -= batch.getColumn(column).getLength(row);
       }
-      columnVersions[column] = 0;
+      states[column].version = 0;
       assignedCount--;
     }
     return this;
@@ -84,45 +101,29 @@ public final class RowBuilder {
 
   /** Sets a boolean column. */
   public RowBuilder setBoolean(int column, boolean value) {
-    checkKind(column, Kind.BOOLEAN);
-    return setLongVector(column, 0, value ? 1 : 0);
+    return setFirstVector(checkKind(column, Kind.BOOLEAN), value ? 1 : 0);
   }
 
   /** Sets an integer column, a date in days or a timestamp in microseconds since 1970 UTC. */
   public RowBuilder setLong(int column, long value) {
-    long[] vector = longVectors[column];
-    if (vector == null) {
-      return setNarrowInteger(column, value);
+    ColumnState state = states[column];
+    int shift = state.unusedBitCount;
+    if (shift < 0 || (value << shift) >> shift != value) {
+      throw createError(
+          column, shift < 0 ? "cannot hold an integer value" : "the value is out of range");
     }
-    checkRowIsOpen();
-    vector[row] = value;
-    return markAssigned(column);
-  }
-
-  private RowBuilder setNarrowInteger(int column, long value) {
-    boolean fits =
-        switch (types[column].kind()) {
-          case INT8 -> value == (byte) value;
-          case INT16 -> value == (short) value;
-          case INT32, DATE -> value == (int) value;
-          default -> throw createError(column, "cannot hold an integer value");
-        };
-    if (!fits) {
-      throw createError(column, "the value is out of range");
-    }
-    return setLongVector(column, 0, value);
+    return setFirstVector(state, value);
   }
 
   /** Sets a float32 column. */
   public RowBuilder setFloat(int column, float value) {
-    checkKind(column, Kind.FLOAT32);
-    return setLongVector(column, 0, Integer.toUnsignedLong(Float.floatToRawIntBits(value)));
+    return setFirstVector(
+        checkKind(column, Kind.FLOAT32), Integer.toUnsignedLong(Float.floatToRawIntBits(value)));
   }
 
   /** Sets a float64 column. */
   public RowBuilder setDouble(int column, double value) {
-    checkKind(column, Kind.FLOAT64);
-    return setLongVector(column, 0, Double.doubleToRawLongBits(value));
+    return setFirstVector(checkKind(column, Kind.FLOAT64), Double.doubleToRawLongBits(value));
   }
 
   /** Sets a decimal column. A value that would need rounding is rejected. */
@@ -228,7 +229,7 @@ public final class RowBuilder {
     System.arraycopy(source, offset, vector.reserveData(row, length), offsets[row], length);
     offsets[row + 1] = offsets[row] + length;
     variableWidthBytes += length;
-    return markAssigned(column);
+    return markAssigned(states[column]);
   }
 
   /** Adds the row to the batch, in the vnode of {@code vnodes} that its key hashes to. */
@@ -274,16 +275,22 @@ public final class RowBuilder {
   private RowBuilder setLongVector(int column, int vectorIndex, long value) {
     checkRowIsOpen();
     batch.getColumn(column).getLongVector(vectorIndex)[row] = value;
-    return markAssigned(column);
+    return markAssigned(states[column]);
   }
 
   private boolean isAssigned(int column) {
-    return columnVersions[column] == rowVersion;
+    return states[column].version == rowVersion;
   }
 
-  private RowBuilder markAssigned(int column) {
-    if (!isAssigned(column)) {
-      columnVersions[column] = rowVersion;
+  private RowBuilder setFirstVector(ColumnState state, long value) {
+    checkRowIsOpen();
+    state.firstVector[row] = value;
+    return markAssigned(state);
+  }
+
+  private RowBuilder markAssigned(ColumnState state) {
+    if (state.version != rowVersion) {
+      state.version = rowVersion;
       assignedCount++;
     }
     return this;
@@ -295,10 +302,12 @@ public final class RowBuilder {
     }
   }
 
-  private void checkKind(int column, Kind kind) {
-    if (types[column].kind() != kind) {
+  private ColumnState checkKind(int column, Kind kind) {
+    ColumnState state = states[column];
+    if (state.kind != kind) {
       throw createError(column, "cannot hold a " + kind + " value");
     }
+    return state;
   }
 
   private InvalidValueException createError(int column, String reason) {

@@ -46,7 +46,7 @@ final class JsonFieldTable {
     /** The name as the input spells it, with its quotes. */
     private final byte[] token;
 
-    private final int length;
+    final int length;
     private final long word0;
     private final long word1;
     private final long word2;
@@ -54,7 +54,9 @@ final class JsonFieldTable {
     private final long mask1;
     private final long mask2;
     private final int targetIndex;
-    private int successorIndex;
+
+    /** The field that followed this one in the latest object. */
+    private Field successor = this;
 
     private Field(byte[] token, @Nullable FieldTarget target, int targetIndex) {
       this.token = token;
@@ -103,10 +105,28 @@ final class JsonFieldTable {
     return fields[0];
   }
 
+  /** Returns the field whose name is at {@code start}, or null if that needs {@link #readName}. */
+  @Nullable Field findKnownField(byte[] data, int start, int end, Field previous) {
+    Field predicted = previous.successor;
+    return predicted.matchesBytes(data, start, end)
+        ? predicted
+        : lookUpPlainName(data, start, end, previous);
+  }
+
+  private @Nullable Field lookUpPlainName(byte[] data, int start, int end, Field previous) {
+    int nameEnd = JsonFastPath.findStringEnd(data, start, end);
+    int index = nameEnd == JsonFastPath.NO_MATCH ? 0 : slots[findSlot(data, start, nameEnd)];
+    if (index == 0) {
+      return null;
+    }
+    previous.successor = fields[index];
+    return previous.successor;
+  }
+
   /** Moves {@code reader} past the next name and its colon. */
   Field readName(JsonReader reader, Field previous) {
     reader.peekToken();
-    Field field = fields[previous.successorIndex];
+    Field field = previous.successor;
     if (field.matchesBytes(reader.getData(), reader.getPosition(), reader.getEnd())) {
       reader.setPosition(reader.getPosition() + field.length);
     } else {
@@ -138,8 +158,8 @@ final class JsonFieldTable {
     if (slots[slot] == 0) {
       return createField(data, start, end);
     }
-    previous.successorIndex = slots[slot];
-    return fields[slots[slot]];
+    previous.successor = fields[slots[slot]];
+    return previous.successor;
   }
 
   /** Returns the slot of a name, or the free slot at which it belongs. */

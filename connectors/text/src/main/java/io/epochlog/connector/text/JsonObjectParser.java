@@ -1,7 +1,9 @@
 package io.epochlog.connector.text;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -23,6 +25,9 @@ public final class JsonObjectParser {
   private final @Nullable RawValueDecoder[] decoders;
   private final IdentityHashMap<FieldTarget.Container, JsonFieldTable> tables =
       new IdentityHashMap<>();
+  private final Kind[] kinds;
+  private final TimeParser times;
+  private boolean usesFastPath = true;
 
   /** Reads a column's values in place of the usual rules. */
   public interface RawValueDecoder {
@@ -46,6 +51,13 @@ public final class JsonObjectParser {
     values = new JsonValueParser(reader, schema, options, conventions);
     decoders = new RawValueDecoder[schema.getColumnCount()];
     this.formatAdvice = formatAdvice;
+    kinds = schema.columns().stream().map(column -> column.type().kind()).toArray(Kind[]::new);
+    times = new TimeParser(options, conventions);
+  }
+
+  @VisibleForTesting
+  void disableFastPath() {
+    usesFastPath = false;
   }
 
   /** Sets the decoder of {@code column}, or with null restores the usual rules. */
@@ -126,28 +138,94 @@ public final class JsonObjectParser {
     }
   }
 
+  /** The position is a local variable, which the reader gets only for unusual text. */
   private void parseFields(RowBuilder row, FieldTarget.Container container, int depth) {
     reader.readSymbol('{');
-    if (reader.peekToken() != '}') {
-      JsonFieldTable table = tables.computeIfAbsent(container, JsonFieldTable::new);
-      JsonFieldTable.Field field = table.beginObject();
-      int fieldIndex = 0;
-      do {
-        field = table.readName(reader, field);
-        if (!table.markPresent(field)) {
-          throw createDuplicateError(container, field);
-        } else if (field.column >= 0) {
-          parseColumn(row, field.column, depth);
-        } else if (field.target != null) {
-          parseTarget(row, field.target, depth);
-        } else {
-          throw container.createUnknownFieldError(
-              field.getName(), fieldIndex, /* isDeclared= */ false);
-        }
-        fieldIndex++;
-      } while (reader.takeSymbol(','));
+    if (reader.takeSymbol('}')) {
+      return;
     }
-    reader.readSymbol('}');
+    JsonFieldTable table = tables.computeIfAbsent(container, JsonFieldTable::new);
+    JsonFieldTable.Field field = table.beginObject();
+    byte[] data = reader.getData();
+    int end = reader.getEnd();
+    int fastEnd = usesFastPath ? Math.min(end - 1, data.length - JsonFastPath.MARGIN_BYTES) : 0;
+    int position = reader.getPosition();
+    for (int fieldIndex = 0; ; fieldIndex++) {
+      JsonFieldTable.Field known = null;
+      if (position < fastEnd) {
+        position = skipSpace(data, position);
+        known = table.findKnownField(data, position, end - 1, field);
+      }
+      if (known != null && data[position + known.length] == ':') {
+        field = known;
+        position += known.length + 1;
+      } else {
+        reader.setPosition(position);
+        field = table.readName(reader, field);
+        position = reader.getPosition();
+      }
+      if (!table.markPresent(field)) {
+        throw createDuplicateError(container, field);
+      }
+
+      int column = field.column;
+      int next =
+          column >= 0 && position < fastEnd && decoders[column] == null
+              ? parseUsualValue(row, column, data, skipSpace(data, position), end)
+              : JsonFastPath.NO_MATCH;
+      if (next == JsonFastPath.NO_MATCH) {
+        reader.setPosition(position);
+        parseFieldValue(row, container, field, fieldIndex, depth);
+        next = reader.getPosition();
+      }
+
+      if (next < end && data[next] == ',') {
+        position = next + 1;
+      } else {
+        reader.setPosition(next);
+        if (!reader.takeSymbol(',')) {
+          reader.readSymbol('}');
+          return;
+        }
+        position = reader.getPosition();
+      }
+    }
+  }
+
+  private static int skipSpace(byte[] data, int index) {
+    return data[index] == ' ' ? index + 1 : index;
+  }
+
+  private int parseUsualValue(RowBuilder row, int column, byte[] data, int start, int end) {
+    if (data[start] == 'n') {
+      return JsonFastPath.parseNull(data, start, end);
+    }
+    Kind kind = kinds[column];
+    return switch (kind) {
+      case INT8, INT16, INT32, INT64 -> JsonFastPath.parseInteger(row, column, data, start, end);
+      case FLOAT32, FLOAT64 ->
+          JsonFastPath.parseFloating(row, column, data, start, end, kind == Kind.FLOAT32);
+      case STRING -> JsonFastPath.parseString(row, column, data, start, end);
+      case UUID -> JsonFastPath.parseUuid(row, column, data, start, end);
+      case TIMESTAMP -> JsonFastPath.parseTimestamp(row, column, data, start, end, times);
+      case BOOLEAN -> JsonFastPath.parseBoolean(row, column, data, start, end);
+      default -> JsonFastPath.NO_MATCH;
+    };
+  }
+
+  private void parseFieldValue(
+      RowBuilder row,
+      FieldTarget.Container container,
+      JsonFieldTable.Field field,
+      int fieldIndex,
+      int depth) {
+    if (field.column >= 0) {
+      parseColumn(row, field.column, depth);
+    } else if (field.target != null) {
+      parseTarget(row, field.target, depth);
+    } else {
+      throw container.createUnknownFieldError(field.getName(), fieldIndex, /* isDeclared= */ false);
+    }
   }
 
   private static InputException createDuplicateError(

@@ -114,7 +114,7 @@ final class JsonReader {
 
   /** Moves past the string whose quote is at the position, and returns whether it has escapes. */
   boolean readString() {
-    int index = skipPlainBytes(position + 1);
+    int index = Words.skipPlainBytes(data, position + 1, end);
     if (index < end && data[index] == '"') {
       position = index + 1;
       return false;
@@ -284,20 +284,11 @@ final class JsonReader {
     readSymbol(':');
   }
 
-  /** Returns the index of the next byte that is special in a string, or one at or after the end. */
-  private int skipPlainBytes(int firstIndex) {
-    int index = firstIndex;
-    int plainCount;
-    do {
-      plainCount = Words.countPlainBytes(Words.loadWord(data, index));
-      index += plainCount;
-    } while (plainCount == Long.BYTES && index < end);
-    return index;
-  }
-
   private boolean readRestOfString(int specialIndex) {
     boolean hasEscapes = false;
-    for (position = specialIndex; position < end; position = skipPlainBytes(position)) {
+    for (position = specialIndex;
+        position < end;
+        position = Words.skipPlainBytes(data, position, end)) {
       byte special = data[position];
       if (special == '"') {
         position++;

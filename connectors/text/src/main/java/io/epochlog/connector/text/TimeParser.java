@@ -26,7 +26,7 @@ final class TimeParser {
   private static final long SECONDS_PER_DAY = 86_400;
   private static final int ISO_DATE_LENGTH = 10;
   private static final int ISO_SECONDS_LENGTH = 19;
-  private static final long NOT_ISO = Long.MIN_VALUE;
+  static final long NOT_ISO = Long.MIN_VALUE;
 
   /** Microseconds in the last digit of a fraction, by the fraction's length. */
   private static final int[] FRACTION_UNITS = {0, 100_000, 10_000, 1_000, 100, 10, 1};
@@ -154,7 +154,7 @@ final class TimeParser {
   }
 
   /** Parses yyyy-MM-ddTHH:mm:ss, an optional fraction, and Z, +HH:mm or, in UTC, no offset. */
-  private long parseIsoTimestamp(byte[] text, int start, int end) {
+  long parseIsoTimestamp(byte[] text, int start, int end) {
     int secondsEnd = start + ISO_SECONDS_LENGTH;
     if (end < secondsEnd || (text[start + 10] != 'T' && text[start + 10] != ' ')) {
       return NOT_ISO;

@@ -23,7 +23,7 @@ public final class ValueParser {
   private static final int MAX_BUFFERED_TEXT_LENGTH = 64 << 10;
 
   private static final int UUID_DIGIT_COUNT = 32;
-  private static final int UUID_LENGTH = 36;
+  static final int UUID_LENGTH = 36;
   private static final String[] TRUE_WORDS = {"true", "t", "1", "yes", "y", "on"};
   private static final String[] FALSE_WORDS = {"false", "f", "0", "no", "n", "off"};
 
@@ -230,27 +230,38 @@ public final class ValueParser {
   /** Accepts 32 hexadecimal digits, with or without the four hyphens and surrounding braces. */
   private static void setUuid(RowBuilder row, int column, byte[] text, int start, int end) {
     int braceCount = text[start] == '{' && text[end - 1] == '}' ? 1 : 0;
-    int first = start + braceCount;
-    int length = end - start - 2 * braceCount;
-    boolean hasHyphens =
-        length == UUID_LENGTH
-            && text[first + 8] == '-'
-            && text[first + 13] == '-'
-            && text[first + 18] == '-'
-            && text[first + 23] == '-';
-    if (hasHyphens || length == UUID_DIGIT_COUNT) {
-      int gap = hasHyphens ? 1 : 0;
-      long group1 = parseHexDigits(text, first, 8);
-      long group2 = parseHexDigits(text, first + 8 + gap, 4);
-      long group3 = parseHexDigits(text, first + 12 + 2 * gap, 4);
-      long group4 = parseHexDigits(text, first + 16 + 3 * gap, 4);
-      long group5 = parseHexDigits(text, first + 20 + 4 * gap, 12);
-      if ((group1 | group2 | group3 | group4 | group5) >= 0) {
-        row.setUuid(column, (group1 << 32) | (group2 << 16) | group3, (group4 << 48) | group5);
-        return;
-      }
+    if (!trySetUuid(row, column, text, start + braceCount, end - braceCount)) {
+      throw InputException.createMismatch("a UUID");
     }
-    throw InputException.createMismatch("a UUID");
+  }
+
+  /** Sets a uuid column if the text is 32 hexadecimal digits, with or without the four hyphens. */
+  public static boolean trySetUuid(RowBuilder row, int column, byte[] text, int start, int end) {
+    boolean hasHyphens =
+        end - start == UUID_LENGTH
+            && text[start + 8] == '-'
+            && text[start + 13] == '-'
+            && text[start + 18] == '-'
+            && text[start + 23] == '-';
+    if (!hasHyphens && end - start != UUID_DIGIT_COUNT) {
+      return false;
+    }
+    int gap = hasHyphens ? 1 : 0;
+    long first = Words.parseHexDigits(Words.getWord(text, start));
+    long second = Words.parseHexDigits(joinGroups(text, start + 8 + gap, gap));
+    long third = Words.parseHexDigits(joinGroups(text, start + 16 + 3 * gap, gap));
+    long fourth = Words.parseHexDigits(Words.getWord(text, end - 8));
+    if ((first | second | third | fourth) < 0) {
+      return false;
+    }
+    row.setUuid(column, (first << 32) | second, (third << 32) | fourth);
+    return true;
+  }
+
+  /** Returns four bytes from {@code start}, and the four that follow {@code gap} further bytes. */
+  private static long joinGroups(byte[] text, int start, int gap) {
+    return (Words.getWord(text, start) & 0xffffffffL)
+        | (Words.getWord(text, start + 4 + gap) << 32);
   }
 
   /** Returns the value of up to 15 hexadecimal digits, or below 0 if one is another character. */

@@ -21,6 +21,11 @@ final class Words {
         : loadLastWord(data, index);
   }
 
+  /** Is {@link #loadWord} for eight bytes within the array. */
+  static long getWord(byte[] data, int index) {
+    return (long) LONG_VIEW.get(data, index);
+  }
+
   /** Returns a mask of the first {@code byteCount} bytes, which may be any number. */
   static long createMask(int byteCount) {
     return byteCount >= Long.BYTES ? -1 : (1L << (Byte.SIZE * Math.max(0, byteCount))) - 1;
@@ -46,6 +51,32 @@ final class Words {
     long borrows =
         ((word ^ ('"' * ONES)) - ONES) | ((word ^ ('\\' * ONES)) - ONES) | (word - ' ' * ONES);
     return Long.numberOfTrailingZeros((borrows | word) & HIGH_BITS) >>> 3;
+  }
+
+  /** Returns the index of the next byte that is special in a string, or one from {@code end} on. */
+  static int skipPlainBytes(byte[] data, int start, int end) {
+    int index = start;
+    int plainCount;
+    do {
+      plainCount = countPlainBytes(loadWord(data, index));
+      index += plainCount;
+    } while (plainCount == Long.BYTES && index < end);
+    return index;
+  }
+
+  /** Returns the value of eight hexadecimal digits, or -1 if one is another byte. */
+  static long parseHexDigits(long word) {
+    // Adding 0x80 - c to an ASCII byte sets its high bit if the byte is at least c.
+    long lowerCase = word | (0x20 * ONES);
+    long digits = (word + (0x80 - '0') * ONES) & ~(word + (0x7f - '9') * ONES);
+    long letters = (lowerCase + (0x80 - 'a') * ONES) & ~(lowerCase + (0x7f - 'f') * ONES);
+    if (((digits | letters) & ~word & HIGH_BITS) != HIGH_BITS) {
+      return -1;
+    }
+    long values = (word & (0x0f * ONES)) + 9 * ((letters >>> 7) & ONES);
+    long pairs = ((values << 4) | (values >>> 8)) & 0x00ff00ff00ff00ffL;
+    long quads = ((pairs << 8) | (pairs >>> 16)) & 0x0000ffff0000ffffL;
+    return ((quads << 16) | (quads >>> 32)) & 0xffffffffL;
   }
 
   private static long loadLastWord(byte[] data, int start) {

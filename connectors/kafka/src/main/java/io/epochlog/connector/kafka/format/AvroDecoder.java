@@ -2,6 +2,7 @@ package io.epochlog.connector.kafka.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.annotations.VisibleForTesting;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBuilder;
@@ -29,6 +30,9 @@ final class AvroDecoder implements PayloadDecoder {
   private final Schema rootType;
   private final NullToastFields nullToastFields;
   private final ValueReader root;
+  private boolean usesFastPath = true;
+
+  private record FieldReader(@Nullable AvroFastPath fastPath, ValueReader generalReader) {}
 
   private interface ValueReader {
     void readValue(AvroInput input, RowBuilder row) throws IOException;
@@ -39,6 +43,11 @@ final class AvroDecoder implements PayloadDecoder {
     rootType = type;
     nullToastFields = NullToastFields.fromAvro(type);
     root = createReader(type, target);
+  }
+
+  @VisibleForTesting
+  void disableFastPath() {
+    usesFastPath = false;
   }
 
   @Override
@@ -95,7 +104,7 @@ final class AvroDecoder implements PayloadDecoder {
     if (!isVariableDecimal(type)) {
       throw ColumnWriter.createTypeError("the type " + type.getType().getName());
     }
-    int scale = input.getDecoder().readInt();
+    int scale = input.readInt();
     return ColumnWriter.decodeDecimal(
         input.getData(),
         input.readContent(type.getFields().getLast().schema()),
@@ -157,17 +166,25 @@ final class AvroDecoder implements PayloadDecoder {
                     field ->
                         Stream.concat(Stream.of(field.name()), field.aliases().stream()).toList())
                 .toList());
-    ValueReader[] readers = new ValueReader[fields.size()];
+    FieldReader[] readers = new FieldReader[fields.size()];
     for (Schema.Field field : fields) {
       FieldTarget target = targets.get(field.pos());
-      readers[field.pos()] =
+      ValueReader reader =
           target == null
               ? createUnknownFieldReader(field, container)
               : createReader(field.schema(), target);
+      AvroFastPath fastPath =
+          target instanceof FieldTarget.Leaf(int column)
+              ? AvroFastPath.createForField(field.schema(), column, writer.getKind(column))
+              : null;
+      readers[field.pos()] = new FieldReader(fastPath, reader);
     }
     return (input, row) -> {
-      for (ValueReader reader : readers) {
-        reader.readValue(input, row);
+      for (FieldReader reader : readers) {
+        AvroFastPath fastPath = reader.fastPath();
+        if (fastPath == null || !usesFastPath || !fastPath.tryReadValue(input, row)) {
+          reader.generalReader().readValue(input, row);
+        }
       }
     };
   }
@@ -231,10 +248,10 @@ final class AvroDecoder implements PayloadDecoder {
         }
         switch (primitive) {
           case BOOLEAN -> writer.setBoolean(row, column, input.readBoolean());
-          case INT -> writer.setInteger(row, column, input.getDecoder().readInt(), logicalType);
-          case LONG -> writer.setInteger(row, column, input.getDecoder().readLong(), logicalType);
-          case FLOAT -> writer.setFloating(row, column, input.getDecoder().readFloat());
-          case DOUBLE -> writer.setFloating(row, column, input.getDecoder().readDouble());
+          case INT -> writer.setInteger(row, column, input.readInt(), logicalType);
+          case LONG -> writer.setInteger(row, column, input.readLong(), logicalType);
+          case FLOAT -> writer.setFloating(row, column, input.readFloat());
+          case DOUBLE -> writer.setFloating(row, column, input.readDouble());
           case STRING ->
               writer.setText(
                   row, column, input.getData(), input.readContent(type), input.getPosition());

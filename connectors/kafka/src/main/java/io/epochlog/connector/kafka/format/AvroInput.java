@@ -7,23 +7,31 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonText;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.apache.avro.Schema;
-import org.apache.avro.io.BinaryDecoder;
-import org.apache.avro.io.DecoderFactory;
 
 /**
- * Apache Avro's decoder of one datum, with the checks that it lacks for untrusted input. It
- * allocates nothing for a length or a count that the input claims. Not thread-safe.
+ * A cursor over one Avro datum, with the checks that the library's decoder lacks for untrusted
+ * input. It allocates nothing for a length or a count that the input claims. Not thread-safe.
  */
 final class AvroInput {
   /** Nulls and empty records take no bytes, so the size alone does not bound the work. */
   private static final int MAX_VALUES_PER_BYTE = 16;
 
   private static final int MIN_VALUE_LIMIT = 100_000;
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG_VIEW =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+  private static final int MAX_INT_BYTES = 5;
+  private static final int MAX_LONG_BYTES = 10;
 
   private final byte[] data;
   private final int end;
-  private BinaryDecoder decoder;
+  private int position;
   private long remainingValueCount;
 
   /** Reads one item of an array or a map. */
@@ -34,7 +42,7 @@ final class AvroInput {
   AvroInput(byte[] data, int start, int end) {
     this.data = data;
     this.end = end;
-    decoder = DecoderFactory.get().binaryDecoder(data, start, end - start, null);
+    position = start;
     remainingValueCount = MIN_VALUE_LIMIT + (long) MAX_VALUES_PER_BYTE * (end - start);
   }
 
@@ -42,20 +50,43 @@ final class AvroInput {
     return new InputException("invalid Avro: " + reason);
   }
 
-  BinaryDecoder getDecoder() {
-    return decoder;
-  }
-
   byte[] getData() {
     return data;
   }
 
-  int getPosition() throws IOException {
-    return end - decoder.inputStream().available();
+  int getPosition() {
+    return position;
   }
 
-  void setPosition(int position) {
-    decoder = DecoderFactory.get().binaryDecoder(data, position, end - position, null);
+  void setPosition(int newPosition) {
+    position = newPosition;
+  }
+
+  /** Moves past the next byte if it is {@code expected}. */
+  boolean takeByte(int expected) {
+    if (position >= end || data[position] != expected) {
+      return false;
+    }
+    position++;
+    return true;
+  }
+
+  int readInt() throws IOException {
+    int zigzag = (int) readVarint(MAX_INT_BYTES);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  long readLong() throws IOException {
+    long zigzag = readVarint(MAX_LONG_BYTES);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  float readFloat() throws IOException {
+    return Float.intBitsToFloat((int) INT_VIEW.get(data, skipBytes(Float.BYTES)));
+  }
+
+  double readDouble() throws IOException {
+    return Double.longBitsToDouble((long) LONG_VIEW.get(data, skipBytes(Double.BYTES)));
   }
 
   boolean readBoolean() throws IOException {
@@ -68,7 +99,7 @@ final class AvroInput {
 
   /** Reads the index of a union's branch or an enum's symbol, which must be below {@code count}. */
   int readIndex(int count) throws IOException {
-    int index = decoder.readInt();
+    int index = readInt();
     if (index < 0 || index >= count) {
       throw createError("the index of a union or an enum is out of range");
     }
@@ -81,12 +112,11 @@ final class AvroInput {
 
   /** Moves past a string, bytes or a fixed, and returns the index at which its content starts. */
   int readContent(Schema type) throws IOException {
-    return skipBytes(
-        type.getType() == Schema.Type.FIXED ? type.getFixedSize() : decoder.readLong());
+    return skipBytes(type.getType() == Schema.Type.FIXED ? type.getFixedSize() : readLong());
   }
 
   String readString() throws IOException {
-    int start = skipBytes(decoder.readLong());
+    int start = skipBytes(readLong());
     if (!Utf8.isWellFormed(data, start, getPosition() - start)) {
       throw createError("a string is not UTF-8");
     }
@@ -109,8 +139,8 @@ final class AvroInput {
     switch (type.getType()) {
       case NULL -> {}
       case BOOLEAN -> readBoolean();
-      case INT -> decoder.readInt();
-      case LONG -> decoder.readLong();
+      case INT -> readInt();
+      case LONG -> readLong();
       case FLOAT -> skipBytes(Float.BYTES);
       case DOUBLE -> skipBytes(Double.BYTES);
       case STRING, BYTES, FIXED -> readContent(type);
@@ -120,7 +150,7 @@ final class AvroInput {
       case MAP ->
           readItems(
               _ -> {
-                skipBytes(decoder.readLong());
+                skipBytes(readLong());
                 skipValue(type.getValueType(), depth + 1);
               });
       case RECORD -> {
@@ -148,10 +178,10 @@ final class AvroInput {
   }
 
   private long readBlockHeader() throws IOException {
-    long count = decoder.readLong();
+    long count = readLong();
     if (count < 0) {
       count = -count;
-      if (decoder.readLong() < 0) {
+      if (readLong() < 0) {
         throw createError("the size of a block is negative");
       }
     }
@@ -159,12 +189,41 @@ final class AvroInput {
     return count;
   }
 
+  /** Decodes up to eight bytes without a branch on their count. */
+  private long readVarint(int maxByteCount) throws IOException {
+    if (position <= end - Long.BYTES) {
+      long word = (long) LONG_VIEW.get(data, position);
+      long endBits = ~word & CONTINUATION_BITS;
+      int byteCount = (Long.numberOfTrailingZeros(endBits) + 1) >>> 3;
+      if (endBits != 0 && byteCount <= maxByteCount) {
+        position += byteCount;
+        long bits = word & (endBits ^ (endBits - 1));
+        bits = (bits & 0x007f007f007f007fL) | ((bits & 0x7f007f007f007f00L) >>> 1);
+        bits = (bits & 0x00003fff00003fffL) | ((bits & 0x3fff00003fff0000L) >>> 2);
+        return (bits & 0x0fffffffL) | ((bits >>> 32) << 28);
+      }
+    }
+    return readVarintBytes(maxByteCount);
+  }
+
+  private long readVarintBytes(int maxByteCount) throws IOException {
+    long value = 0;
+    for (int index = 0; index < maxByteCount; index++) {
+      byte next = data[skipBytes(1)];
+      value |= (next & 0x7fL) << (7 * index);
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new IOException("a number exceeds " + maxByteCount + " bytes");
+  }
+
   private int skipBytes(long length) throws IOException {
     int start = getPosition();
     if (length < 0 || length > end - start) {
       throw new EOFException();
     }
-    decoder.skipFixed((int) length);
+    position += (int) length;
     return start;
   }
 }

@@ -29,10 +29,10 @@ final class AvroJson {
     switch (type.getType()) {
       case NULL -> output.writeNull();
       case BOOLEAN -> output.writeBoolean(input.readBoolean());
-      case INT -> output.writeNumber(input.getDecoder().readInt());
-      case LONG -> output.writeNumber(input.getDecoder().readLong());
-      case FLOAT -> output.writeNumber(input.getDecoder().readFloat());
-      case DOUBLE -> output.writeNumber(input.getDecoder().readDouble());
+      case INT -> output.writeNumber(input.readInt());
+      case LONG -> output.writeNumber(input.readLong());
+      case FLOAT -> output.writeNumber(input.readFloat());
+      case DOUBLE -> output.writeNumber(input.readDouble());
       case STRING -> output.writeString(input.readString());
       case BYTES, FIXED -> copyBinary(type);
       case ENUM ->

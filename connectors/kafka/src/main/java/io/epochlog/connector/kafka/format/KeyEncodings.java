@@ -69,10 +69,14 @@ final class KeyEncodings {
 
   /**
    * Returns the mask of some encodings that equal {@code data[start, end)}. It knows only decimal
-   * integers and strings, which most keys are, and allocates nothing.
+   * integers, strings and UUIDs, which most keys are.
    */
   static long matchPlainText(ColumnVector column, int row, byte[] data, int start, int end) {
     Kind kind = column.getDefinition().type().kind();
+    if (kind == Kind.UUID) {
+      byte[] text = column.getUuid(row).toString().getBytes(StandardCharsets.ISO_8859_1);
+      return Arrays.equals(data, start, end, text, 0, text.length) ? 1 : 0;
+    }
     if (kind == Kind.STRING) {
       int offset = column.getOffsets()[row];
       if (!Arrays.equals(

@@ -76,6 +76,9 @@ final class UnavailableValues {
 
   /** Throws if a value of {@code row} is a placeholder. */
   void checkRow(RowBatch rows, int row) {
+    if (rows.getVariableWidthBytes(row, row + 1) < placeholder.length) {
+      return;
+    }
     for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
       ColumnVector column = rows.getColumn(index);
       try {

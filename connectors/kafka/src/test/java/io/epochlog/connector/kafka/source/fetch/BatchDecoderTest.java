@@ -10,14 +10,23 @@ import io.epochlog.connector.kafka.source.SourceSetup;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Batches that a current broker does not accept from a producer. */
 class BatchDecoderTest {
@@ -40,6 +49,49 @@ class BatchDecoderTest {
         assertThat(decoder.getStopCause()).isNull();
       }
     }
+  }
+
+  /** The chunks are read last, so that one that shares a reused buffer fails. */
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void decodesRandomRecordsIntoIndependentChunks(CompressionType compression) {
+    Random random = new Random(1);
+    List<SimpleRecord> expected = new ArrayList<>();
+    List<RecordChunk> chunks = new ArrayList<>();
+    for (int batchIndex = 0; batchIndex < 20; batchIndex++) {
+      SimpleRecord[] records = new SimpleRecord[random.nextInt(1, 100)];
+      Arrays.setAll(
+          records,
+          _ ->
+              new SimpleRecord(
+                  random.nextLong(1L << 41), createBytes(random, 8), createBytes(random, 18)));
+      Collections.addAll(expected, records);
+      try (BatchDecoder decoder =
+          createDecoder(
+              MemoryRecords.withRecords(11L, Compression.of(compression).build(), records))) {
+        while (!decoder.isFinished()) {
+          chunks.add(decoder.decodeChunk());
+        }
+      }
+    }
+
+    List<SimpleRecord> actual = new ArrayList<>();
+    for (RecordChunk chunk : chunks) {
+      for (int index = 0; index < chunk.getRecordCount(); index++) {
+        RecordChunk.Entry entry = chunk.getEntry(index);
+        byte[] value =
+            entry.valueLength() < 0
+                ? null
+                : Arrays.copyOfRange(
+                    chunk.getData(), entry.valueStart(), entry.valueStart() + entry.valueLength());
+        actual.add(
+            new SimpleRecord(
+                entry.timestampMillis(),
+                entry.keyLength() < 0 ? null : chunk.copyKey(index),
+                value));
+      }
+    }
+    assertThat(actual).isEqualTo(expected);
   }
 
   @Test
@@ -65,6 +117,12 @@ class BatchDecoderTest {
       int recordCount = decoder.decodeChunk().getRecordCount();
       ExpectedFailure.assertFailsWith("but was: 1", () -> assertThat(recordCount).isZero());
     }
+  }
+
+  private static byte @Nullable [] createBytes(Random random, int maxLengthBits) {
+    byte[] bytes = new byte[random.nextInt(1 << random.nextInt(maxLengthBits))];
+    random.nextBytes(bytes);
+    return random.nextInt(10) == 0 ? null : bytes;
   }
 
   private static MemoryRecords createBatch(byte magic) {
