@@ -1,5 +1,6 @@
 package io.epochlog.cli.jobfile;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
@@ -72,7 +73,10 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
             .setName(entry.getField("name").getName())
             .setConnector(query.bindPlan(options, sink))
             .setShardCount(sink.getShardCount())
-            .setMaxConnections(sink.getMaxConnections())
+            .setMaxConnections(
+                sink.getMaxConnections(
+                    Comparators.max(
+                        commitInterval, Duration.ofMillis(job.getCheckpointIntervalMs()))))
             .setCoordinated(sink instanceof CoordinatedSink)
             .setConsumer(isConsumer)
             .setCommitIntervalMs(commitInterval.toMillis())
