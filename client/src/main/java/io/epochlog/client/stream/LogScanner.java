@@ -100,7 +100,12 @@ final class LogScanner {
               .setThroughEpoch(Math.min(response.getThroughEpoch(), planner.getLastEpoch()))
               .build();
       finder =
-          new SegmentFinder(fetcher, log.getLogId().toString(), bounded, planner.getPosition());
+          new SegmentFinder(
+              fetcher,
+              context.parsedIndexes(),
+              log.getLogId().toString(),
+              bounded,
+              planner.getPosition());
       return true;
     }
     long elapsedNanos = context.loop().getNanoTime() - startNanos;

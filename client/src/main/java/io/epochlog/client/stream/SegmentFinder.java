@@ -68,6 +68,7 @@ final class SegmentFinder {
   private record UnopenedBlob(EpochSegment lastSegment, long afterEpoch, long firstEpoch) {}
 
   private final FrameFetcher fetcher;
+  private final ParsedIndexes parsedIndexes;
   private final String logId;
   private final long throughEpoch;
   private final Map<Long, StoredBlob> blobsById = new HashMap<>();
@@ -77,7 +78,12 @@ final class SegmentFinder {
 
   /** Ignores what {@code position} has passed, because that may have been deleted. */
   SegmentFinder(
-      FrameFetcher fetcher, String logId, PollLogResponse response, LogPosition position) {
+      FrameFetcher fetcher,
+      ParsedIndexes parsedIndexes,
+      String logId,
+      PollLogResponse response,
+      LogPosition position) {
+    this.parsedIndexes = parsedIndexes;
     this.fetcher = fetcher;
     this.logId = logId;
     this.throughEpoch = response.getThroughEpoch();
@@ -229,11 +235,16 @@ final class SegmentFinder {
 
   private SegmentIndex parseIndex(EpochSegment segment, ByteBuf frames) {
     ByteBuf frame = frames.readSlice(segment.location.getLength());
+    return checkIndex(
+        segment,
+        parsedIndexes.getIndex(
+            segment.blob.getBlobId(), segment.location, () -> parseFrame(segment, frame)));
+  }
+
+  private static SegmentIndex parseFrame(EpochSegment segment, ByteBuf frame) {
     try {
-      return checkIndex(
-          segment,
-          SegmentIndex.parseFrom(
-              Frames.readPayload(frame.nioBuffer(), 0, FrameType.SEGMENT_INDEX)));
+      return SegmentIndex.parseFrom(
+          Frames.readPayload(frame.nioBuffer(), 0, FrameType.SEGMENT_INDEX));
     } catch (InvalidProtocolBufferException | CorruptDataException failure) {
       throw createIndexFailure(segment, String.valueOf(failure.getMessage()));
     }
