@@ -1,6 +1,5 @@
 package io.epochlog.cli.jobfile;
 
-import com.google.common.collect.Comparators;
 import io.epochlog.cli.common.YamlValue;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
@@ -73,10 +72,7 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
             .setName(entry.getField("name").getName())
             .setConnector(query.bindPlan(options, sink))
             .setShardCount(sink.getShardCount())
-            .setMaxConnections(
-                sink.getMaxConnections(
-                    Comparators.max(
-                        commitInterval, Duration.ofMillis(job.getCheckpointIntervalMs()))))
+            .setMaxConnections(sink.getMaxConnections())
             .setCoordinated(sink instanceof CoordinatedSink)
             .setConsumer(isConsumer)
             .setCommitIntervalMs(commitInterval.toMillis())

@@ -1,6 +1,5 @@
 package io.epochlog.client.connector;
 
-import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 
@@ -18,11 +17,6 @@ public interface Sink extends TargetChecks, TargetInspection, SinkLifecycle {
 
   /** Returns the most connections that the whole cluster may hold to one shard. */
   int getMaxConnections();
-
-  /** Is {@link #getMaxConnections()} for a sink that commits once in each {@code interval}. */
-  default int getMaxConnections(Duration interval) {
-    return getMaxConnections();
-  }
 
   /** Returns the heap that one connection needs. See {@link SinkConnection#setMemoryLimit}. */
   default MemoryDemand getMemoryDemand() {

@@ -10,7 +10,6 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.schema.Schema;
-import java.time.Duration;
 import java.util.Set;
 
 /**
@@ -25,11 +24,6 @@ public final class DigestSinkFactory implements SinkFactory {
    */
   private static final int MAX_SQLITE_CONNECTIONS = 12;
 
-  private static final Duration SHORT_INTERVAL = Duration.ofMillis(100);
-
-  /** The limit below {@link #SHORT_INTERVAL}; see journal/measurements/short-intervals.md. */
-  private static final int SHORT_INTERVAL_SQLITE_CONNECTIONS = 3;
-
   @Override
   public String getType() {
     return "digest";
@@ -42,7 +36,8 @@ public final class DigestSinkFactory implements SinkFactory {
     }
     Sink store =
         getStoreFactory(options).createSink(buildStoreOptions(options), DigestTable.SCHEMA);
-    return new DigestSink(store, !usesPostgres(options));
+    return new DigestSink(
+        store, usesPostgres(options) ? store.getMaxConnections() : MAX_SQLITE_CONNECTIONS);
   }
 
   @Override
@@ -66,7 +61,7 @@ public final class DigestSinkFactory implements SinkFactory {
         .withQuery(null);
   }
 
-  private record DigestSink(Sink store, boolean isSqlite) implements Sink {
+  private record DigestSink(Sink store, int maxConnections) implements Sink {
     @Override
     public int getShardCount() {
       return store.getShardCount();
@@ -74,14 +69,7 @@ public final class DigestSinkFactory implements SinkFactory {
 
     @Override
     public int getMaxConnections() {
-      return isSqlite ? MAX_SQLITE_CONNECTIONS : store.getMaxConnections();
-    }
-
-    @Override
-    public int getMaxConnections(Duration interval) {
-      return isSqlite && interval.compareTo(SHORT_INTERVAL) < 0
-          ? SHORT_INTERVAL_SQLITE_CONNECTIONS
-          : getMaxConnections();
+      return maxConnections;
     }
 
     @Override
