@@ -38,6 +38,15 @@ final class JsonFastPath {
 
   /** Takes up to 15 digits. */
   static int parseInteger(RowBuilder row, int column, byte[] data, int start, int end) {
+    int digit = data[start] - '0';
+    if (data[start + 1] != ',' || (char) digit > 9 || start + 1 >= end) {
+      return parseAnyInteger(row, column, data, start, end);
+    }
+    row.setLong(column, digit);
+    return start + 1;
+  }
+
+  private static int parseAnyInteger(RowBuilder row, int column, byte[] data, int start, int end) {
     int signMask = getSignMask(data[start]);
     long word = Words.getWord(data, start - signMask);
     int digitCount = Words.countDigits(word);

@@ -76,6 +76,12 @@ final class JsonFieldTable {
       return decodeName(token);
     }
 
+    private long comparePrefix(byte[] data, int start) {
+      return ((Words.getWord(data, start) & mask0) ^ word0)
+          | ((Words.getWord(data, start + 8) & mask1) ^ word1)
+          | ((Words.getWord(data, start + 16) & mask2) ^ word2);
+    }
+
     private boolean matchesBytes(byte[] data, int start, int end) {
       long difference =
           ((Words.loadWord(data, start) & mask0) ^ word0)
@@ -105,15 +111,23 @@ final class JsonFieldTable {
     return fields[0];
   }
 
-  /** Returns the field whose name is at {@code start}, or null if that needs {@link #readName}. */
+  /**
+   * Returns the field whose name is at {@code start}, or null if that needs {@link #readName}. The
+   * array must have {@link #PREFIX_BYTES} from there.
+   */
   @Nullable Field findKnownField(byte[] data, int start, int end, Field previous) {
     Field predicted = previous.successor;
-    return predicted.matchesBytes(data, start, end)
+    return predicted.comparePrefix(data, start) == 0
+            && predicted.length <= Math.min(PREFIX_BYTES, end - start)
         ? predicted
         : lookUpPlainName(data, start, end, previous);
   }
 
   private @Nullable Field lookUpPlainName(byte[] data, int start, int end, Field previous) {
+    if (previous.successor.length > PREFIX_BYTES
+        && previous.successor.matchesBytes(data, start, end)) {
+      return previous.successor;
+    }
     int nameEnd = JsonFastPath.findStringEnd(data, start, end);
     int index = nameEnd == JsonFastPath.NO_MATCH ? 0 : slots[findSlot(data, start, nameEnd)];
     if (index == 0) {
