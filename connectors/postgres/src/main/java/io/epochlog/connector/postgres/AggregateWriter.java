@@ -39,6 +39,9 @@ final class AggregateWriter implements KeyedWriter {
   private static final String HAS_NEW_KEYS_SQL =
       "(SELECT count(*) FROM epochlog_change) > (SELECT count(*) FROM epochlog_updated)";
 
+  /** An array element costs the server more than a copied field, so wider rows are staged. */
+  private static final int MAX_ARRAY_COLUMN_COUNT = 64;
+
   private final Connection connection;
   private final KeyedTarget target;
   private final SqlSinkOptions options;
@@ -87,7 +90,8 @@ final class AggregateWriter implements KeyedWriter {
             guard,
             prologue,
             expressions.buildAssignments("epochlog_change"),
-            expressions.buildInitialValues());
+            expressions.buildInitialValues(),
+            MAX_ARRAY_COLUMN_COUNT);
     staging = target.createStagingTable("epochlog_staging", columns);
     positions =
         PositionColumns.Names.findNames(columns, options)

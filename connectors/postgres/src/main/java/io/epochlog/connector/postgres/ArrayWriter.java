@@ -51,14 +51,19 @@ final class ArrayWriter {
       TableGuard guard,
       TransactionPrologue prologue,
       String assignments,
-      String initialValues)
+      String initialValues,
+      int maxColumnCount)
       throws SinkException {
     this.target = target;
     this.guard = guard;
     this.prologue = prologue;
     this.assignments = assignments;
-    supportsTable = !assignments.isEmpty() && supportsTypes(target);
     arrays = new ColumnArrays(target);
+    supportsTable =
+        !assignments.isEmpty()
+            && target.columns().size() <= maxColumnCount
+            && hasExactKeys(target)
+            && arrays.canBindColumns();
     insertSql =
         "INSERT INTO %s (%s) SELECT %s FROM (SELECT %s) epochlog_change"
             .formatted(
@@ -69,13 +74,11 @@ final class ArrayWriter {
   }
 
   /** Keys must be equal only if their bits are, which those of 0.0 and -0.0 are not. */
-  private static boolean supportsTypes(KeyedTarget target) throws SinkException {
+  private static boolean hasExactKeys(KeyedTarget target) throws SinkException {
     return target.listInexactKeyColumns().isEmpty()
         && target.keyColumns().stream()
             .map(column -> column.source().type().kind())
-            .noneMatch(kind -> kind == Kind.FLOAT32 || kind == Kind.FLOAT64)
-        && target.columns().stream()
-            .noneMatch(column -> target.getType(column).needsTextInput(column.source().type()));
+            .noneMatch(kind -> kind == Kind.FLOAT32 || kind == Kind.FLOAT64);
   }
 
   /**
@@ -123,7 +126,11 @@ final class ArrayWriter {
     String sql = buildUpdateSql(condition);
     for (int[] part : splitRows(rows, rowIndexes)) {
       try (PreparedStatement statement = target.connection().prepareStatement(sql)) {
-        bindRows(statement, rows, part);
+        if (!condition.equals("true")) {
+          // The key order check has literal epochs, so a stored plan would not be reused.
+          statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+        }
+        arrays.bindRows(statement, rows, part);
         statement.setInt(columnCount + 1, part.length);
         statement.setInt(columnCount + 2, part.length);
         try (ResultSet result = statement.executeQuery()) {
@@ -142,17 +149,10 @@ final class ArrayWriter {
   private void insertRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     for (int[] part : splitRows(rows, rowIndexes)) {
       try (PreparedStatement statement = target.connection().prepareStatement(insertSql)) {
-        bindRows(statement, rows, part);
+        arrays.bindRows(statement, rows, part);
         statement.execute();
       }
     }
-  }
-
-  private void bindRows(PreparedStatement statement, RowBuffer rows, int[] rowIndexes)
-      throws SQLException {
-    // The text can have the epochs of the key order check, so a stored plan would not be reused.
-    statement.unwrap(PGStatement.class).setPrepareThreshold(0);
-    arrays.bindRows(statement, rows, rowIndexes);
   }
 
   private List<int[]> splitRows(RowBuffer rows, int[] rowIndexes) {

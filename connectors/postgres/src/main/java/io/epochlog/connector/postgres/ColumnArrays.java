@@ -27,6 +27,11 @@ final class ColumnArrays {
     }
   }
 
+  boolean canBindColumns() {
+    return target.columns().stream()
+        .noneMatch(column -> target.getType(column).needsTextInput(column.source().type()));
+  }
+
   /** Returns a select list of the bound rows. In FROM, unnest would first store all of them. */
   String buildSelectList() {
     return ColumnMapping.joinColumns(target.columns(), "pg_catalog.unnest(?) AS %s", ", ");

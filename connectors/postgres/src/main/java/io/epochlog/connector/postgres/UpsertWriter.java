@@ -38,6 +38,9 @@ final class UpsertWriter implements KeyedWriter {
         AND prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql') AND prosrc !~* '[[:<:]](tg_op|old)[[:>:]]')
       """;
 
+  /** An array element costs the server more than a copied field, so wider rows are staged. */
+  private static final int MAX_ARRAY_COLUMN_COUNT = 16;
+
   private final Connection connection;
   private final KeyedTarget target;
   private final SqlSinkOptions options;
@@ -62,7 +65,12 @@ final class UpsertWriter implements KeyedWriter {
             .orElse(null);
     arrayWriter =
         new ArrayWriter(
-            target, guard, prologue, buildAssignments(), ColumnMapping.joinNames(target.columns()));
+            target,
+            guard,
+            prologue,
+            buildAssignments(),
+            ColumnMapping.joinNames(target.columns()),
+            MAX_ARRAY_COLUMN_COUNT);
     pruner = new PartitionPruner(target, guard, staging);
     pruner.verifyPrivileges(buildDeleteSql());
     pruner.verifyPrivileges(buildInsertSql(buildLastRowsQuery()));
