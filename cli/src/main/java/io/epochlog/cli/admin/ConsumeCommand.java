@@ -5,6 +5,7 @@ import io.epochlog.cli.common.CommandException;
 import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.core.row.RowBatch;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public final class ConsumeCommand extends ClientCommand
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
   enum Format {
-    JSONL
+    JSONL,
+    ARROW
   }
 
   @Parameters(index = "0", paramLabel = "JOB")
@@ -39,7 +41,10 @@ public final class ConsumeCommand extends ClientCommand
       description = "Continue after the last checkpoint, until the input ends.")
   boolean follow;
 
-  @Option(names = "--format", paramLabel = "jsonl", description = "Default: jsonl.")
+  @Option(
+      names = "--format",
+      paramLabel = "jsonl|arrow",
+      description = "JSON Lines (the default), or an Arrow IPC stream.")
   Format format = Format.JSONL;
 
   @Option(
@@ -48,19 +53,25 @@ public final class ConsumeCommand extends ClientCommand
   boolean noCommit;
 
   private @Nullable Barrier newBarrier;
+  private @Nullable ArrowRowWriter arrowWriter;
+  private boolean wasPaused;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     if (follow && noCommit) {
       throw new CommandException(
           "--follow cannot be combined with --no-commit, because 'sink commit' would end this reader; run the command repeatedly without --follow");
     }
-    try (LogReader reader = LogReader.open(createReaderConfig(jobName, sinkName))) {
+    try (LogReader reader = LogReader.open(createReaderConfig(jobName, sinkName));
+        ArrowRowWriter writer =
+            format == Format.ARROW ? new ArrowRowWriter(reader.getSchema(), System.out) : null) {
+      arrowWriter = writer;
       long endEpoch = noCommit ? reader.getLastReadableEpoch() : reader.getHeadEpoch();
       Barrier barrier = reader.getStart();
       while (follow ? !reader.hasEnded() : barrier.getEpoch() < endEpoch) {
+        reportPause(reader.isPaused());
         reader.pollRows(POLL_TIMEOUT, this);
-        if (hasOutputFailed()) {
+        if (hasOutputFailed() || System.out.checkError()) {
           throw new CommandException(
               "cannot write to standard output; the rows after epoch %d are not committed"
                   .formatted(barrier.getEpoch()));
@@ -73,6 +84,9 @@ public final class ConsumeCommand extends ClientCommand
           }
         }
       }
+      if (writer != null) {
+        writer.endStream();
+      }
       if (noCommit) {
         printNotice(barrier.getPosition());
       }
@@ -82,11 +96,30 @@ public final class ConsumeCommand extends ClientCommand
 
   @Override
   public void handleRows(RowBatch rows) {
-    printText(RowJson.formatRows(rows, rows.getRowCount(), /* hasSequences= */ true));
+    if (arrowWriter != null) {
+      arrowWriter.writeRows(rows);
+    } else {
+      printText(RowJson.formatRows(rows, rows.getRowCount(), /* hasSequences= */ true));
+    }
   }
 
   @Override
   public void handleBarrier(Barrier barrier) {
     newBarrier = barrier;
+  }
+
+  /** With {@code --no-commit} a pause is an error, because standard error carries the token. */
+  private void reportPause(boolean paused) {
+    if (paused == wasPaused) {
+      return;
+    }
+    wasPaused = paused;
+    String message =
+        "consumer %s is paused, and gets no rows until 'epochlog sink resume %s %s'"
+            .formatted(sinkName, jobName, sinkName);
+    if (noCommit) {
+      throw new CommandException(message);
+    }
+    printNotice(paused ? "Waiting: " + message + "." : "Consumer " + sinkName + " was resumed.");
   }
 }

@@ -12,7 +12,9 @@ import io.epochlog.client.admin.ReplicaChecker;
 import io.epochlog.client.admin.RowInspector;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobStatus;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +56,11 @@ public final class LogCommand extends ClientCommand {
       @Option(names = "--vnode", paramLabel = "N[-M]", description = "Default: all.")
           @Nullable String vnodeText,
       @Option(
+              names = "--key",
+              paramLabel = "VALUE",
+              description = "Print only this key. Repeat it for each key column.")
+          @Nullable List<String> keyTexts,
+      @Option(
               names = "--limit",
               paramLabel = "N",
               defaultValue = "" + Long.MAX_VALUE,
@@ -78,6 +85,9 @@ public final class LogCommand extends ClientCommand {
               : parseRange("--epoch", epochText, 1, job.getCommittedEpoch());
       IntToLongFunction firstEpochs =
           vnode -> epochText == null ? getDeliveredEpoch(job, vnode) + 1 : epochs.lowerEndpoint();
+      Schema schema = Schemas.fromMessage(job.getSpec().getSchema());
+      KeyFilter key =
+          keyTexts == null ? null : parseOption("--key", "", _ -> new KeyFilter(schema, keyTexts));
       remainingRowCount = rowLimit;
       new RowInspector(admin, job, vnodes)
           .visitRows(
@@ -85,7 +95,9 @@ public final class LogCommand extends ClientCommand {
               epochs.upperEndpoint(),
               (rows, hasSequences) -> {
                 rows.removeRowsIf(
-                    row -> rows.getEpoch().value() < firstEpochs.applyAsLong(rows.getVnode(row)));
+                    row ->
+                        rows.getEpoch().value() < firstEpochs.applyAsLong(rows.getVnode(row))
+                            || (key != null && !key.matchesRow(rows, row)));
                 return printBatch(rows, hasSequences);
               });
       OptionalLong incompleteEpoch =

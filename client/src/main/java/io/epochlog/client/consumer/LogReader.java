@@ -43,6 +43,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the saved rows of a consumer in log order, and commits them. Opening a reader supersedes
@@ -65,6 +67,8 @@ public final class LogReader implements AutoCloseable {
   /** The result of a visit to the loop. At most one field is set. */
   private record Work(@Nullable Barrier barrier, @Nullable DecodeStep step) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
+
   private final NodeRuntime runtime;
   private final ReaderConfig config;
   private final EventLoop loop;
@@ -79,6 +83,9 @@ public final class LogReader implements AutoCloseable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Barrier start;
   private boolean closed;
+
+  /** Confined to the loop. */
+  private boolean wasPaused;
 
   private LogReader(NodeRuntime runtime, ReaderConfig config) throws InterruptedException {
     this.runtime = runtime;
@@ -204,6 +211,11 @@ public final class LogReader implements AutoCloseable {
     return callOnLoop(session::hasEnded).orElseThrow();
   }
 
+  /** Returns whether {@code sink pause} has stopped the delivery of rows. */
+  public boolean isPaused() {
+    return callOnLoop(session::isPaused).orElseThrow();
+  }
+
   /**
    * Passes the next rows to {@code handler}, followed by at most one barrier. It waits through
    * outages of the cluster. After an exception of the handler, only a new reader can continue.
@@ -260,6 +272,14 @@ public final class LogReader implements AutoCloseable {
   }
 
   private Work takeWork() {
+    if (wasPaused != session.isPaused()) {
+      wasPaused = !wasPaused;
+      LOG.info(
+          "Consumer {} of job {} {}",
+          config.consumerName(),
+          config.jobName(),
+          wasPaused ? "is paused, and gets no rows until 'sink resume'" : "was resumed");
+    }
     Barrier barrier = session.skipEmptyEpochs();
     return new Work(barrier, barrier == null ? session.takeStep() : null);
   }

@@ -138,6 +138,10 @@ final class ReaderSession {
     return rows.isAtBoundary() ? createBarrier(rows.getPosition()) : null;
   }
 
+  boolean isPaused() {
+    return directives.getPaused();
+  }
+
   boolean hasEnded() {
     return directives.hasFinalEpoch() && barrierEpoch >= directives.getFinalEpoch();
   }
