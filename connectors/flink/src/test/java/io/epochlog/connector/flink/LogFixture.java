@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
+import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
@@ -29,10 +30,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
 
@@ -185,6 +189,23 @@ final class LogFixture implements AutoCloseable {
 
   void changeJob(ChangeJobRequest.Builder change) {
     admin.changeJob(change.build());
+  }
+
+  LocalNode getNode(String nodeId) {
+    return cluster.getNode(nodeId);
+  }
+
+  /** Retries while a task is restarting, and returns the savepoint's path. */
+  String stopWithSavepoint(JobClient job) {
+    return await()
+        .ignoreExceptions()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                job.stopWithSavepoint(
+                        false, getDirectory().toUri().toString(), SavepointFormatType.CANONICAL)
+                    .get(),
+            Objects::nonNull);
   }
 
   void dropJob(String name) {

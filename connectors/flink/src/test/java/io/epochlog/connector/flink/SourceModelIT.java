@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,7 +29,6 @@ import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
-import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
@@ -78,18 +76,7 @@ class SourceModelIT {
       // Each subtask is a failover region, so the others continue.
       FAILS_NEXT_ROW.set(true);
       waitForRows(job, getSeenRowCount() + 4000 + random.nextInt(3000));
-      savepoints.add(
-          await()
-              .ignoreExceptions()
-              .atMost(Duration.ofMinutes(1))
-              .until(
-                  () ->
-                      job.stopWithSavepoint(
-                              false,
-                              fixture.getDirectory().toUri().toString(),
-                              SavepointFormatType.CANONICAL)
-                          .get(),
-                  Objects::nonNull));
+      savepoints.add(fixture.stopWithSavepoint(job));
       configuration.setString("execution.state-recovery.path", Iterables.getLast(savepoints));
     }
     JobClient job = startJob(4);
