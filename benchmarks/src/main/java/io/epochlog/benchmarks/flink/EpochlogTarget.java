@@ -16,6 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.BigIntType;
 
 /** A plaintext cluster whose worker reads every row into a digest sink. */
 final class EpochlogTarget implements Target {
@@ -64,9 +70,39 @@ final class EpochlogTarget implements Target {
 
   @Override
   public Sink<Payment> createSink() {
+    return createShuffledSink().withPartitionedInput();
+  }
+
+  /** The rows have Flink's internal type, as they do within a SQL job. */
+  void addSqlSink(DataStream<Payment> payments) {
+    StreamTableEnvironment tables =
+        StreamTableEnvironment.create(payments.getExecutionEnvironment());
+    tables.executeSql(
+        """
+        CREATE TABLE payments (card BIGINT, id BIGINT, merchant BIGINT, amount_cents BIGINT, total_cents BIGINT)
+        WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s', 'sink.start-without-state' = 'true')
+        """
+            .formatted(configFile, JOB_NAME));
+    BigIntType type = new BigIntType();
+    DataStream<RowData> rows =
+        payments.map(
+            payment ->
+                GenericRowData.of(
+                    payment.card(),
+                    payment.id(),
+                    payment.merchant(),
+                    payment.amountCents(),
+                    payment.totalCents()),
+            InternalTypeInfo.ofFields(type, type, type, type, type));
+    tables
+        .createStatementSet()
+        .addInsert("payments", tables.fromDataStream(rows))
+        .attachAsDataStream();
+  }
+
+  EpochlogSink<Payment> createShuffledSink() {
     return new EpochlogSink<Payment>(
             configFile.toString(), JOB_NAME, Payment::card, Payment::setColumns)
-        .withPartitionedInput()
         .withStartWithoutState();
   }
 

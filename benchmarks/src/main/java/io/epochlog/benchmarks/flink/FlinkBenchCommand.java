@@ -22,10 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
-import org.apache.flink.api.connector.sink2.Sink;
+import org.apache.flink.streaming.api.datastream.DataStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,6 +41,8 @@ import picocli.CommandLine.Parameters;
 public final class FlinkBenchCommand implements Callable<Integer> {
   private enum Mode {
     EPOCHLOG,
+    SHUFFLED,
+    SQL,
     KAFKA,
     DISCARD,
     BARE
@@ -47,7 +50,7 @@ public final class FlinkBenchCommand implements Callable<Integer> {
 
   @Parameters(
       description =
-          "epochlog or kafka; discard is the job with a sink that only reads each field, and bare is LogWriter without Flink.")
+          "epochlog or kafka; shuffled is epochlog with its own shuffle, sql is the SQL sink, discard is the job with a sink that only reads each field, and bare is LogWriter without Flink.")
   private Mode mode = Mode.EPOCHLOG;
 
   @Option(names = "--parallelism", description = "Subtasks, or threads for bare.")
@@ -84,15 +87,20 @@ public final class FlinkBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     if (mode == Mode.DISCARD) {
-      printResult(runFlink(new ChecksumSink()), WRITTEN_ROWS.sum());
+      printResult(runFlink(payments -> payments.sinkTo(new ChecksumSink())), WRITTEN_ROWS.sum());
       return 0;
     }
     try (Target target =
         mode == Mode.KAFKA ? new KafkaTarget(directory) : new EpochlogTarget(directory)) {
       List<Long> durationMillis =
-          mode == Mode.BARE
-              ? runBareWriters((EpochlogTarget) target)
-              : runFlink(target.createSink());
+          switch (mode) {
+            case BARE -> runBareWriters((EpochlogTarget) target);
+            case SQL -> runFlink(((EpochlogTarget) target)::addSqlSink);
+            case SHUFFLED ->
+                runFlink(
+                    payments -> payments.sinkTo(((EpochlogTarget) target).createShuffledSink()));
+            default -> runFlink(payments -> payments.sinkTo(target.createSink()));
+          };
       long committedRows = target.countCommittedRows();
       printResult(durationMillis, committedRows);
       return committedRows == WRITTEN_ROWS.sum() ? 0 : 1;
@@ -100,7 +108,7 @@ public final class FlinkBenchCommand implements Callable<Integer> {
   }
 
   /** Returns the durations of the checkpoints that were triggered during the measurement. */
-  private List<Long> runJob(Sink<Payment> sink) throws Exception {
+  private List<Long> runJob(Consumer<DataStream<Payment>> sink) throws Exception {
     try (PaymentJobs jobs = new PaymentJobs(directory, parallelism)) {
       JobID job = jobs.submitJob(sink, Long.MAX_VALUE, rowsPerSecond);
       // The job never ends by itself, so a result at this point is a failure.
@@ -114,7 +122,7 @@ public final class FlinkBenchCommand implements Callable<Integer> {
   }
 
   /** Returns the time of each bounded job after the warm-up, from its submission to its end. */
-  private List<Long> runBoundedJobs(Sink<Payment> sink) throws Exception {
+  private List<Long> runBoundedJobs(Consumer<DataStream<Payment>> sink) throws Exception {
     try (PaymentJobs jobs = new PaymentJobs(directory, parallelism)) {
       Future<?> measurement = CompletableFuture.runAsync(this::measureRates);
       List<Long> jobMillis = new ArrayList<>();
@@ -130,7 +138,7 @@ public final class FlinkBenchCommand implements Callable<Integer> {
     }
   }
 
-  private List<Long> runFlink(Sink<Payment> sink) throws Exception {
+  private List<Long> runFlink(Consumer<DataStream<Payment>> sink) throws Exception {
     return jobRowCount == 0 ? runJob(sink) : runBoundedJobs(sink);
   }
 

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.OpenContext;
@@ -20,7 +21,6 @@ import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.ValueState;
 import org.apache.flink.api.common.state.ValueStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
-import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.api.connector.source.util.ratelimit.RateLimiterStrategy;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.connector.datagen.source.DataGeneratorSource;
@@ -28,6 +28,7 @@ import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.checkpoint.AbstractCheckpointStats;
 import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
+import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,8 @@ final class PaymentJobs implements AutoCloseable {
   }
 
   /** Starts a job of {@code rowCount} rows. A {@code rowsPerSecond} of 0 sets no limit. */
-  JobID submitJob(Sink<Payment> sink, long rowCount, long rowsPerSecond) throws Exception {
+  JobID submitJob(Consumer<DataStream<Payment>> addSink, long rowCount, long rowsPerSecond)
+      throws Exception {
     StreamExecutionEnvironment environment =
         new StreamExecutionEnvironment(configuration)
             .setParallelism(parallelism)
@@ -74,14 +76,14 @@ final class PaymentJobs implements AutoCloseable {
         rowsPerSecond == 0
             ? RateLimiterStrategy.noOp()
             : RateLimiterStrategy.perSecond((double) rowsPerSecond);
-    environment
-        .fromSource(
-            new DataGeneratorSource<>(id -> id, rowCount, limit, Types.LONG),
-            WatermarkStrategy.noWatermarks(),
-            "ids")
-        .keyBy(Payment::computeCard)
-        .map(new RunningTotal())
-        .sinkTo(sink);
+    addSink.accept(
+        environment
+            .fromSource(
+                new DataGeneratorSource<>(id -> id, rowCount, limit, Types.LONG),
+                WatermarkStrategy.noWatermarks(),
+                "ids")
+            .keyBy(Payment::computeCard)
+            .map(new RunningTotal()));
     return flink.submitJob(environment.getStreamGraph().getJobGraph()).get().getJobID();
   }
 

@@ -178,9 +178,13 @@ final class LogFixture implements AutoCloseable {
             %s
             """
                 .formatted(name, backlogCap, schemaAndSinks));
-    admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
+    submitJobFile(file);
     waitForJob(name, job -> job.getSinks(0).getState().equals("running"));
     return name;
+  }
+
+  void submitJobFile(Path file) throws IOException {
+    admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
   }
 
   String getNextJobName() {

@@ -23,6 +23,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.functions.ScalarFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,6 +37,7 @@ class PipelineModelIT {
   private static final long SEED = Long.getLong("epochlog.seed", 1);
   private static final int PHASE_ROW_COUNT = 15_000;
   private static final int PHASE_COUNT = 3;
+  private static final int PARTITION_COUNT = 3;
   private static final int KEY_MODULUS = 97;
   private static final String SCHEMA =
       "schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]}\n";
@@ -53,7 +55,7 @@ class PipelineModelIT {
     try (KafkaCluster kafka =
             KafkaCluster.startNew(
                 fixture.getDirectory(), KafkaCluster.Options.createForTests(List.of(), Map.of()));
-        KafkaTopic topic = new KafkaTopic(kafka, 3)) {
+        KafkaTopic topic = new KafkaTopic(kafka, PARTITION_COUNT)) {
       String sums =
           fixture.submitJob(
               "1GiB",
@@ -108,8 +110,12 @@ class PipelineModelIT {
 
       assertThat(fixture.queryValues(sums, "SELECT total FROM sums ORDER BY id"))
           .containsExactlyElementsOf(expectedSums.values());
+      List<ConsumerRecord<String, String>> records = new ArrayList<>();
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        records.addAll(topic.readRecords(partition, new StringDeserializer()));
+      }
       Map<String, List<String>> valuesByKey =
-          topic.readRecords().stream()
+          records.stream()
               .collect(
                   Collectors.groupingBy(
                       ConsumerRecord::key,
@@ -152,9 +158,6 @@ class PipelineModelIT {
       String query) {
     Configuration configuration = LogFixture.createFlinkConfiguration();
     configuration.setString("table.exec.sink.require-on-conflict", "false");
-    // Chains depend on the parallelism, and the ids of the planner's operators on the chains.
-    configuration.setString(
-        "pipeline.operator-chaining.enabled", String.valueOf(!name.equals("first")));
     if (savepointsByName.containsKey(name)) {
       configuration.setString("execution.state-recovery.path", savepointsByName.get(name));
     }

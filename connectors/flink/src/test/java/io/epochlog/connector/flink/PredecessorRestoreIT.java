@@ -3,6 +3,7 @@ package io.epochlog.connector.flink;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.embedded.LogClient;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -42,6 +48,32 @@ class PredecessorRestoreIT extends CountingJobFixture {
     runFromSavepoint(savepoints.get(0), createSink());
 
     fixture.assertExactOutput(jobName, 20_000);
+  }
+
+  @Test
+  @Tag("oldest-flink")
+  void jobThatWasCancelledDuringItsFirstCheckpointStartsAgain() throws Exception {
+    fixture.retainCheckpoints(configuration, jobName);
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    DataStream<long[]> events = CountingJob.countEvents(environment, 20_000, 100);
+    events.sinkTo(createSink());
+    events.global().transform("stall", events.getType(), new StalledSnapshot());
+    JobClient job = environment.executeAsync();
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> !log.createSession("test", 1).fetchHead(1).pendingLocations().isEmpty());
+    }
+    assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
+        .rootCause()
+        .hasMessageContaining("already being written");
+    job.cancel().get();
+    fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
+
+    startJob(100, 100_000, createSink()).getJobExecutionResult().get();
+
+    fixture.assertExactOutput(jobName, 100);
   }
 
   /** With the checkpoint storage of the job manager, no task learns the path of a savepoint. */
@@ -82,5 +114,19 @@ class PredecessorRestoreIT extends CountingJobFixture {
   private void runFromSavepoint(String savepoint, EpochlogSink<long[]> sink) throws Exception {
     configuration.setString("execution.state-recovery.path", savepoint);
     startJob(20_000, 100_000, sink).getJobExecutionResult().get();
+  }
+
+  /** Keeps the first checkpoint from completing. */
+  private static final class StalledSnapshot extends AbstractStreamOperator<long[]>
+      implements OneInputStreamOperator<long[], long[]> {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public void processElement(StreamRecord<long[]> element) {}
+
+    @Override
+    public void prepareSnapshotPreBarrier(long checkpointId) throws InterruptedException {
+      Thread.sleep(Long.MAX_VALUE);
+    }
   }
 }
