@@ -1,9 +1,11 @@
 package io.epochlog.connector.flink;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.testing.ExpectedFailure;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +56,25 @@ class PredecessorRestoreIT extends CountingJobFixture {
   @Tag("oldest-flink")
   void jobThatWasCancelledDuringItsFirstCheckpointStartsAgain() throws Exception {
     fixture.retainCheckpoints(configuration, jobName);
+    cancelDuringFirstCheckpoint();
+
+    startJob(100, 100_000, createSink()).getJobExecutionResult().get();
+
+    fixture.assertExactOutput(jobName, 100);
+  }
+
+  @Test
+  void jobWithoutACheckpointDirectoryStartsAgainAfterItsCancellation() throws Exception {
+    cancelDuringFirstCheckpoint();
+
+    ExpectedFailure.assertFailsWith(
+        "may be stored and is not committed",
+        () ->
+            assertThatCode(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
+                .doesNotThrowAnyException());
+  }
+
+  private void cancelDuringFirstCheckpoint() throws Exception {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     DataStream<long[]> events = CountingJob.countEvents(environment, 20_000, 100);
@@ -70,10 +91,6 @@ class PredecessorRestoreIT extends CountingJobFixture {
         .hasMessageContaining("already being written");
     job.cancel().get();
     fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
-
-    startJob(100, 100_000, createSink()).getJobExecutionResult().get();
-
-    fixture.assertExactOutput(jobName, 100);
   }
 
   /** With the checkpoint storage of the job manager, no task learns the path of a savepoint. */

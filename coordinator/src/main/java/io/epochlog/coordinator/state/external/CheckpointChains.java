@@ -109,14 +109,15 @@ public final class CheckpointChains {
     prepared.replaceAll(entry -> entry.toBuilder().clearLocations().build());
   }
 
-  /** Refuses {@code checkpoint} while another chain has a prepared one. */
+  /** Refuses {@code checkpoint} while another chain has a prepared one that may be stored. */
   void checkChain(ExternalCheckpoint checkpoint, String jobName) {
     if (prepared.isEmpty() || checkpoint.getSender().getDiscardsPending()) {
       return;
     }
     PreparedCheckpoints last = prepared.getLast();
     require(
-        last.getChainId() == checkpoint.getChainId(),
+        last.getChainId() == checkpoint.getChainId()
+            || prepared.stream().allMatch(entry -> isProvenUnstored(entry, checkpoint.getSender())),
         ErrorCode.ALREADY_EXISTS,
         "job %s is already being written by %s, whose checkpoint for epoch %d may be stored and is not committed; let it restart, or restore its newest checkpoint or savepoint. If it has none, give up these rows with withDiscardPendingCheckpoint() in Flink, or LogClient.discardPendingCheckpoint",
         jobName,
@@ -234,6 +235,18 @@ public final class CheckpointChains {
         .filter(entry -> entry.getFirstEpoch() <= epoch && epoch <= entry.getLastEpoch())
         .findFirst()
         .orElse(null);
+  }
+
+  /** An embedded application's location is its store id, which proves nothing about the store. */
+  private static boolean isProvenUnstored(PreparedCheckpoints entry, CheckpointSender sender) {
+    return entry.getRunId() != 0
+        && entry.getLocationsList().stream()
+            .anyMatch(location -> location.getEpoch() >= entry.getLastEpoch())
+        && entry.getLocationsList().stream()
+            .allMatch(
+                location ->
+                    location.getEpoch() < entry.getFirstEpoch()
+                        || sender.getCheckedLocationsList().contains(location.getName()));
   }
 
   private static boolean isReplacedBy(ExternalCheckpoint checkpoint, PreparedCheckpoints entry) {
