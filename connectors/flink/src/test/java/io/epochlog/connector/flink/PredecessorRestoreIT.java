@@ -2,6 +2,7 @@ package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.LogClient;
@@ -74,18 +75,23 @@ class PredecessorRestoreIT extends CountingJobFixture {
                 .doesNotThrowAnyException());
   }
 
+  /** Repeats the job until it has prepared its first checkpoint before the cancellation. */
   private void cancelDuringFirstCheckpoint() throws Exception {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
+      do {
+        cancelStalledJob();
+      } while (catchThrowable(() -> log.verifyCheckpoint(log.getInitialCheckpoint())) == null);
+    }
+  }
+
+  private void cancelStalledJob() throws Exception {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     DataStream<long[]> events = CountingJob.countEvents(environment, 20_000, 100);
     events.sinkTo(createSink());
     events.global().transform("stall", events.getType(), new StalledSnapshot());
     JobClient job = environment.executeAsync();
-    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
-      await()
-          .atMost(Duration.ofMinutes(2))
-          .until(() -> !log.createSession("test", 1).fetchHead(1).pendingLocations().isEmpty());
-    }
+    fixture.waitForJob(jobName, status -> status.getState().equals("running"));
     assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
         .rootCause()
         .hasMessageContaining("already being written");

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.EnvironmentSettings;
+import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -107,6 +108,29 @@ class SqlSinkIT {
     assertTable(1007L, 1007L, 2008L, 2008L);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"STREAMING", "BATCH"})
+  void insertsOfOneKeyStayInserts(String mode) throws Exception {
+    configuration.setString("execution.runtime-mode", mode);
+    submitJob(GROUPED);
+    createTable(KEYED_COLUMNS, "").executeSql("INSERT INTO totals VALUES (1, 7), (1, 8)").await();
+    assertTable(1015L);
+
+    submitJob(UPSERT);
+    createTable(COLUMNS, "").executeSql("INSERT INTO totals VALUES (1, 7)").await();
+    assertTable(1007L);
+  }
+
+  @Test
+  void storedPlanMustStateWhetherItHasUpdates() throws Exception {
+    submitJob(GROUPED);
+
+    assertThatThrownBy(() -> runStoredPlan("")).hasStackTraceContaining("sink.insert-only");
+    runStoredPlan(", 'sink.insert-only' = 'true'");
+
+    assertTable(1015L);
+  }
+
   @Test
   void plannerRefusesTablesThatDoNotMatchTheJob() throws Exception {
     submitJob(UPSERT);
@@ -127,6 +151,12 @@ class SqlSinkIT {
                 assertThatThrownBy(
                         () -> createTable(columns, "").explainSql("INSERT INTO totals " + COUNTS))
                     .hasStackTraceContaining(message));
+  }
+
+  private void runStoredPlan(String options) throws Exception {
+    StreamTableEnvironment tables = createTable(KEYED_COLUMNS, options);
+    String plan = tables.compilePlanSql("INSERT INTO totals VALUES (1, 7), (1, 8)").asJsonString();
+    tables.executePlan(PlanReference.fromJsonString(plan)).await();
   }
 
   private void submitJob(String sinkOptions) throws IOException {

@@ -32,6 +32,8 @@ public final class EpochlogTableFactory
       ConfigOptions.key("scan.changelog-mode")
           .enumType(EpochlogTableSource.Mode.class)
           .noDefaultValue();
+  static final ConfigOption<Boolean> INSERT_ONLY =
+      ConfigOptions.key("sink.insert-only").booleanType().noDefaultValue();
   static final ConfigOption<Boolean> START_WITHOUT_STATE = createFlag("sink.start-without-state");
   static final ConfigOption<Boolean> DISCARD_PENDING_CHECKPOINT =
       createFlag("sink.discard-pending-checkpoint");
@@ -56,6 +58,7 @@ public final class EpochlogTableFactory
         CONSUMER,
         CHANGELOG_MODE,
         FactoryUtil.SINK_PARALLELISM,
+        INSERT_ONLY,
         START_WITHOUT_STATE,
         DISCARD_PENDING_CHECKPOINT,
         DELETE_ON_UPDATE_TIMEOUT,

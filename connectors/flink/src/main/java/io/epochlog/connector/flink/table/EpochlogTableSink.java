@@ -4,6 +4,7 @@ import io.epochlog.connector.flink.EpochlogSink;
 import io.epochlog.connector.flink.RowMapper;
 import io.epochlog.core.row.RowBuilder;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.ReadableConfig;
@@ -19,6 +20,7 @@ import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.factories.FactoryUtil;
 import org.apache.flink.types.RowKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a table through an {@link EpochlogSink}. Every update retracts its former row, whichever
@@ -32,10 +34,10 @@ final class EpochlogTableSink implements DynamicTableSink {
   private final boolean hasUpsertSink;
 
   /**
-   * The planner tells the input's kinds only through {@link #getChangelogMode}, which it calls
-   * before it asks for the provider.
+   * Whether the input has only inserts, or null if the planner has not said it. It does so only
+   * through {@link #getChangelogMode}, which it does not call for a batch job or a stored plan.
    */
-  private boolean hasUpdates = true;
+  private @Nullable Boolean isInsertOnly;
 
   EpochlogTableSink(
       ReadableConfig options,
@@ -56,15 +58,18 @@ final class EpochlogTableSink implements DynamicTableSink {
    */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
-    hasUpdates = !requestedMode.containsOnly(RowKind.INSERT);
-    if (!hasUpdates) {
+    if (requestedMode.containsOnly(RowKind.INSERT)) {
+      isInsertOnly = true;
       return requestedMode;
     }
+    // Flink 2 also asks about all kinds, whatever the input has.
+    isInsertOnly = Objects.requireNonNullElse(isInsertOnly, false);
     return hasPrimaryKey ? ChangelogMode.upsert() : ChangelogMode.all();
   }
 
   @Override
   public SinkRuntimeProvider getSinkRuntimeProvider(Context context) {
+    boolean hasUpdates = !context.isBounded() && mayHaveUpdates();
     if (hasUpdates && hasUpsertSink && !hasPrimaryKey) {
       throw new ValidationException(
           "the query has updates and job %s has an upsert sink; declare the job's key as the table's PRIMARY KEY, so that Flink orders the changes of each key"
@@ -74,7 +79,7 @@ final class EpochlogTableSink implements DynamicTableSink {
       @Override
       public DataStreamSink<?> consumeDataStream(
           ProviderContext provider, DataStream<RowData> input) {
-        return addSink(input);
+        return addSink(input, hasUpdates);
       }
 
       @Override
@@ -94,7 +99,17 @@ final class EpochlogTableSink implements DynamicTableSink {
     return EpochlogTableFactory.IDENTIFIER;
   }
 
-  private DataStreamSink<?> addSink(DataStream<RowData> input) {
+  private boolean mayHaveUpdates() {
+    Optional<Boolean> hasOnlyInserts =
+        Optional.ofNullable(isInsertOnly)
+            .or(() -> options.getOptional(EpochlogTableFactory.INSERT_ONLY));
+    return !hasOnlyInserts.orElseThrow(
+        () ->
+            new ValidationException(
+                "Flink does not tell the sink of a stored plan whether its query has updates; set 'sink.insert-only' to 'true' or 'false'"));
+  }
+
+  private DataStreamSink<?> addSink(DataStream<RowData> input, boolean hasUpdates) {
     // These ids do not depend on the plan, so the sink's state survives a change of the query.
     String uid = "epochlog sink " + options.get(EpochlogTableFactory.JOB);
     int parallelism =
