@@ -26,7 +26,6 @@ import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -38,26 +37,8 @@ record SinkChanger(
     Path file,
     boolean allowsReplay,
     Consumer<String> printer) {
-  private static final String SINK_PREFIX = "sink:";
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
-  /** Parses a starting position, or throws {@link IllegalArgumentException}. */
-  static SinkAddition.Builder parseStart(String text) {
-    SinkAddition.Builder addition = SinkAddition.newBuilder();
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "backlog" -> addition.setStart(SinkStart.START_AT_BACKLOG);
-      case "retained" -> addition.setStart(SinkStart.START_AT_RETAINED);
-      case "latest" -> addition.setStart(SinkStart.START_AT_LATEST);
-      case String position when position.startsWith(SINK_PREFIX) ->
-          addition
-              .setStart(SinkStart.START_AT_SINK)
-              .setOtherSinkName(text.substring(SINK_PREFIX.length()));
-      default ->
-          throw new IllegalArgumentException(
-              "expected backlog, retained, latest or sink:NAME, but got \"" + text + "\"");
-    };
-  }
 
   String addSink(
       AdminClient admin, SinkAddition.Builder start, boolean areRowsMoved, RetentionWait wait) {

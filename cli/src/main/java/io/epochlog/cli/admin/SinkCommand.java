@@ -92,7 +92,9 @@ public final class SinkCommand extends AdminCommand {
                 "backlog (default): where the slowest sink is.",
                 "retained: the oldest rows that the log holds.",
                 "latest: after the last checkpoint.",
-                "sink:NAME: where that sink is."
+                "sink:NAME: where that sink is.",
+                "epoch:N: at that epoch.",
+                "TIME, such as 2027-01-09T14:00Z: the rows saved since then."
               })
           @Nullable String position,
       @Option(
@@ -125,7 +127,13 @@ public final class SinkCommand extends AdminCommand {
                 .setOtherSinkName(replacedName)
                 .setDiscardRetained(discardsRetained)
             : parseOption(
-                "--from", position == null ? "backlog" : position, SinkChanger::parseStart);
+                "--from",
+                position == null ? "backlog" : position,
+                new SinkStarts(
+                        this::createInspectorClient,
+                        () -> queryCluster(AdminClient::getFeatureLevel),
+                        jobName)
+                    ::resolveStart);
     RetentionWait wait = createRetentionWait(timeout);
     try {
       printLine(

@@ -272,6 +272,9 @@ public final class JobChanges {
 
   private void addSink(LogState log, ChangeJobRequest request) {
     SinkAddition addition = request.getAddSink();
+    if (addition.getStart() == SinkStart.START_AT_POINTS) {
+      state.requireFeatureLevel(FeatureLevel.V0_4, "a start at a time or an epoch");
+    }
     TruncationPoints start = StartingPoints.findPoints(log, addition);
     StartingPoints.checkNoReplay(log, start, request.getWrittenEpoch());
     createHistory(log, request).checkAddedSink(start, addition.getSink().getSpec());

@@ -28,6 +28,7 @@ public final class StartingPoints {
       case START_AT_SINK ->
           JobCommands.getSink(log, addition.getOtherSinkName())
               .getTruncationPoints(log.getAllVnodes());
+      case START_AT_POINTS -> checkPoints(log, addition);
       case UNRECOGNIZED ->
           throw createError(
               ErrorCode.INVALID_ARGUMENT, "unknown starting position %d", addition.getStartValue());
@@ -56,6 +57,37 @@ public final class StartingPoints {
             vnode ->
                 points.getEpochs(vnode) < throughEpoch
                     && points.getNextSequences(vnode) < log.getSaved().getSequence(vnode));
+  }
+
+  @StateMachineOnly
+  private static TruncationPoints checkPoints(LogState log, SinkAddition addition) {
+    TruncationPoints points = addition.getStartPoints();
+    TruncationPoints oldest = findOldestPoints(log, SinkState::getReleasedPoints);
+    int vnodeCount = oldest.getEpochsCount();
+    require(
+        addition.getLogId().equals(log.getId().toString())
+            && points.getVnodes().equals(oldest.getVnodes())
+            && points.getEpochsCount() == vnodeCount
+            && points.getNextSequencesCount() == vnodeCount
+            && points.getStoredBytesCount() == vnodeCount,
+        ErrorCode.INVALID_ARGUMENT,
+        "start_points must cover the %d vnodes of log %s",
+        vnodeCount,
+        log.getId());
+    for (int vnode = 0; vnode < vnodeCount; vnode++) {
+      long epoch = points.getEpochs(vnode);
+      long sequence = points.getNextSequences(vnode);
+      require(
+          epoch >= oldest.getEpochs(vnode)
+              && epoch <= log.getCommittedEpoch().value()
+              && sequence >= oldest.getNextSequences(vnode)
+              && sequence <= log.getSaved().getSequence(vnode),
+          ErrorCode.FAILED_PRECONDITION,
+          "epoch %d is not retained in vnode %d; choose a later position",
+          epoch + 1,
+          vnode);
+    }
+    return points;
   }
 
   private static TruncationPoints.Builder getLatestPoints(LogState log) {

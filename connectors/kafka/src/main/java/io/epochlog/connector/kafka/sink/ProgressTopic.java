@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.sink;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.SinkException;
@@ -13,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -191,7 +191,7 @@ final class ProgressTopic {
   }
 
   private long fetchEndOffset() {
-    return Iterables.getOnlyElement(uncommittedConsumer.endOffsets(List.of(partition)).values());
+    return Collections.max(uncommittedConsumer.endOffsets(List.of(partition)).values());
   }
 
   /**

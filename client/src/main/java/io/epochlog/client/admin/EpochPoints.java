@@ -1,0 +1,74 @@
+package io.epochlog.client.admin;
+
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.VnodeCounts;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Computes the position at which an epoch starts, from a sink's position and the segment indexes.
+ */
+public final class EpochPoints {
+  private EpochPoints() {}
+
+  /** Returns the first epoch that the log retains in every vnode, given the detailed status. */
+  public static long findFirstRetainedEpoch(JobStatus job) {
+    return 1
+        + IntStream.range(0, job.getSpec().getVnodeCount())
+            .mapToLong(vnode -> getReleasedEpoch(job, vnode))
+            .max()
+            .orElseThrow();
+  }
+
+  /**
+   * Returns the position before {@code firstEpoch}, or nothing if an index may have been reclaimed
+   * before it was read. The job has a sink, and {@code inspector} may read rows.
+   */
+  public static Optional<TruncationPoints> computePoints(
+      AdminClient inspector, JobStatus job, long firstEpoch) {
+    TruncationPoints known =
+        job.getSinksList().stream()
+            .map(SinkStatus::getTruncation)
+            .max(Comparator.comparingLong(points -> Collections.min(points.getEpochsList())))
+            .orElseThrow();
+    VnodeRange vnodes = new VnodeRange(0, job.getSpec().getVnodeCount());
+    TruncationPoints.Builder start =
+        known.toBuilder()
+            .clearEpochs()
+            .addAllEpochs(Collections.nCopies(vnodes.end(), firstEpoch - 1));
+    long firstReadEpoch = Math.min(firstEpoch, Collections.min(known.getEpochsList()) + 1);
+    new RowInspector(inspector, job, vnodes)
+        .visitIntactSegments(
+            firstReadEpoch,
+            Math.max(firstEpoch - 1, Collections.max(known.getEpochsList())),
+            (epoch, writerVnodes, index) -> {
+              VnodeCounts counts = index.getCounts();
+              for (int entry = 0; entry < counts.getVnodesCount(); entry++) {
+                int vnode = counts.getVnodes(entry);
+                int sign = (epoch < firstEpoch ? 1 : 0) - (epoch <= known.getEpochs(vnode) ? 1 : 0);
+                start.setNextSequences(
+                    vnode, start.getNextSequences(vnode) + sign * counts.getRowCounts(entry));
+                start.setStoredBytes(
+                    vnode, start.getStoredBytes(vnode) + sign * counts.getStoredBytes(entry));
+              }
+            });
+
+    JobStatus current = inspector.getDetailedJobStatus(job.getName());
+    return current.getLogId().equals(job.getLogId())
+            && findFirstRetainedEpoch(current) <= firstReadEpoch
+        ? Optional.of(start.build())
+        : Optional.empty();
+  }
+
+  private static long getReleasedEpoch(JobStatus job, int vnode) {
+    return job.getSinksList().stream()
+        .mapToLong(sink -> sink.getReleased().getEpochs(vnode))
+        .min()
+        .orElse(job.getCommittedEpoch());
+  }
+}

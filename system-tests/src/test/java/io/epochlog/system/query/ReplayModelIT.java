@@ -1,0 +1,139 @@
+package io.epochlog.system.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.admin.EpochPoints;
+import io.epochlog.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Adds sinks at random earlier positions, between faults and operations in a seeded order. */
+class ReplayModelIT {
+  private enum Event {
+    KILL_WORKER,
+    KILL_LEADER,
+    RESCALE,
+    PAUSE_SINKS,
+    UPDATE_JOB
+  }
+
+  private record Position(long epoch, Instant time, int rowCount) {}
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  private final Random random = new Random(Long.getLong("seedOffset", 0));
+  private final RandomEventLog log = new RandomEventLog(random);
+  private final List<Position> positions = new ArrayList<>();
+  private final List<Integer> skippedRowCounts = new ArrayList<>(List.of(0));
+
+  @Test
+  void deliversExactlyTheRowsFromATimeOrAnEpoch() throws Exception {
+    cluster.runCommand("job", "submit", writeJob(List.of()));
+    List<Event> events = new ArrayList<>(List.of(Event.values()));
+    Collections.shuffle(events, random);
+    try (EventWriter writer = new EventWriter(cluster)) {
+      for (Event event : events) {
+        writeRows(writer);
+        switch (event) {
+          case KILL_LEADER ->
+              EventWriter.crashNode(cluster, cluster.getAdmin().getStatus().getLeader());
+          case KILL_WORKER -> EventWriter.crashNode(cluster, "worker-" + random.nextInt(3));
+          case RESCALE ->
+              cluster.runCommand("job", "rescale", TestCluster.JOB_NAME, "--parallelism", "5");
+          case PAUSE_SINKS -> runSinkCommand("pause");
+          case UPDATE_JOB -> cluster.runCommand("job", "update", writeJob(List.of("added")));
+        }
+        writeRows(writer);
+        writeRows(writer);
+        // Paused sinks are all before the last position.
+        Position start =
+            event == Event.PAUSE_SINKS
+                ? positions.getLast()
+                : positions.get(random.nextInt(positions.size()));
+        addSink(skippedRowCounts.size() % 2 == 0 ? "epoch:" + start.epoch : start.time.toString());
+        skippedRowCounts.add(start.rowCount);
+        runSinkCommand(event == Event.PAUSE_SINKS ? "resume" : "rewind");
+        writeRows(writer);
+        checkTables();
+      }
+    }
+
+    cluster.runCommand("job", "set", TestCluster.JOB_NAME, "--retention", "0s");
+    cluster.waitForJob(
+        "the first epoch is released",
+        _ ->
+            EpochPoints.findFirstRetainedEpoch(
+                    cluster.getAdmin().getDetailedJobStatus(TestCluster.JOB_NAME))
+                > 1);
+    assertThatThrownBy(() -> addSink("epoch:1")).hasMessageContaining("epoch 1 is not retained");
+  }
+
+  private void writeRows(EventWriter writer) {
+    long epoch = cluster.getAdmin().getJobStatus(TestCluster.JOB_NAME).getCommittedEpoch() + 1;
+    positions.add(new Position(epoch, Instant.now(), log.getRows().size()));
+    log.writeEpochs(writer, /* retracts= */ false);
+  }
+
+  private void addSink(String position) throws IOException {
+    Path file =
+        Files.writeString(
+            cluster.getDirectory().resolve("sink.yaml"), formatSink(skippedRowCounts.size()));
+    cluster.runCommand("sink", "add", TestCluster.JOB_NAME, file.toString(), "--from", position);
+  }
+
+  private void runSinkCommand(String command) {
+    for (int index = 0; index < skippedRowCounts.size(); index++) {
+      cluster.runCommand("sink", command, TestCluster.JOB_NAME, "sink" + index);
+    }
+  }
+
+  private void checkTables() throws SQLException {
+    cluster.waitForJob(
+        "every sink has caught up", job -> job.getBacklogRows() == 0 && job.getBacklogBytes() == 0);
+    for (int index = 0; index < skippedRowCounts.size(); index++) {
+      List<String> cards = new ArrayList<>();
+      try (Connection connection =
+              DriverManager.getConnection(
+                  "jdbc:sqlite:" + cluster.getDirectory().resolve(index + ".db"));
+          Statement statement = connection.createStatement();
+          ResultSet rows = statement.executeQuery("SELECT card FROM events ORDER BY card")) {
+        while (rows.next()) {
+          cards.add(rows.getString(1));
+        }
+      }
+      assertThat(cards)
+          .isEqualTo(
+              log.getRows().stream()
+                  .skip(skippedRowCounts.get(index))
+                  .map(row -> row.values().getFirst())
+                  .sorted()
+                  .toList());
+    }
+  }
+
+  private String writeJob(List<String> addedColumnNames) throws IOException {
+    return EventWriter.writeJobFile(
+        cluster,
+        IntStream.range(0, skippedRowCounts.size()).mapToObj(ReplayModelIT::formatSink).toList(),
+        addedColumnNames);
+  }
+
+  private static String formatSink(int index) {
+    return "{name: sink%1$d, type: sqlite, path: %1$d.db, table: events, mode: append}"
+        .formatted(index);
+  }
+}
