@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class KafkaSinkConnection implements SinkConnection {
   private final KafkaSinkOptions options;
   private final SinkClaim claim;
+  private final String transactionalId;
   private final SinkClients clients;
   private final List<VnodeProgress> progress = new ArrayList<>();
   private @Nullable Session session;
@@ -39,6 +40,7 @@ final class KafkaSinkConnection implements SinkConnection {
   KafkaSinkConnection(KafkaSinkOptions options, SinkClaim claim) {
     this.options = options;
     this.claim = claim;
+    transactionalId = options.transactionalIdPrefix() + UUID.randomUUID();
     clients = new SinkClients(options);
   }
 
@@ -62,15 +64,12 @@ final class KafkaSinkConnection implements SinkConnection {
     TopicDescription target = topics.describeTarget();
     ClaimRecord record =
         new ClaimRecord(
-            claim.sinkId(),
-            claim.generation().value(),
-            claim.vnodes(),
-            options.transactionalIdPrefix() + UUID.randomUUID());
+            claim.sinkId(), claim.generation().value(), claim.vnodes(), transactionalId);
     KafkaProducer<byte[], byte[]> producer = clients.createProducer(record.transactionalId());
     ProgressTopic progressTopic =
         new ProgressTopic(options, clients, record, producer, target.topicId());
     progressTopic.claimVnodes(
-        topics.admin(), claim.predecessors().stream().map(PredecessorSink::sinkId).toList());
+        topics, claim.predecessors().stream().map(PredecessorSink::sinkId).toList());
     int partitionCount = target.partitions().size();
     if (options.mode() == KafkaSinkOptions.Mode.UPSERT) {
       partitionCount = progressTopic.fixPartitionCount(partitionCount);
@@ -153,6 +152,7 @@ final class KafkaSinkConnection implements SinkConnection {
           checkTargetId();
           opened.progressTopic.commitProgress(progress);
           hasTransaction = false;
+          opened.topics.waitForMarkers(List.of(transactionalId));
         });
   }
 

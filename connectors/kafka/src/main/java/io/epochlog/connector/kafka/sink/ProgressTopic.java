@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -75,7 +74,7 @@ final class ProgressTopic {
   }
 
   /** Fences the earlier writers of the vnodes, and then reads what they have committed. */
-  void claimVnodes(Admin admin, List<SinkId> predecessorIds)
+  void claimVnodes(SinkTopics topics, List<SinkId> predecessorIds)
       throws IOException, ExecutionException, InterruptedException, SinkException {
     producer.initTransactions();
     producer.beginTransaction();
@@ -100,7 +99,8 @@ final class ProgressTopic {
         supersededClaims.add(other);
       }
     }
-    admin.fenceProducers(fencedIds).all().get();
+    topics.admin().fenceProducers(fencedIds).all().get();
+    topics.waitForMarkers(fencedIds);
     readCommittedValues();
   }
 

@@ -1,10 +1,13 @@
 package io.epochlog.connector.kafka.sink;
 
+import com.google.common.collect.Maps;
 import io.epochlog.client.connector.SinkException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -85,6 +88,50 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
       if (!(e.getCause() instanceof TopicExistsException)) {
         throw e;
       }
+    }
+  }
+
+  /**
+   * Waits until the target has the markers of the ended transactions of {@code transactionalIds}.
+   * Kafka omits the marker of a partition without a leader (KAFKA-20734). That hides all later
+   * records, and the producer's next marker could abort committed ones.
+   */
+  void waitForMarkers(List<String> transactionalIds)
+      throws ExecutionException, InterruptedException, SinkException {
+    Set<Long> producerIds = new HashSet<>();
+    admin
+        .describeTransactions(transactionalIds)
+        .all()
+        .get()
+        .values()
+        .forEach(transaction -> producerIds.add(transaction.producerId()));
+    List<TopicPartition> partitions =
+        describeTarget().partitions().stream()
+            .map(info -> new TopicPartition(options.topic(), info.partition()))
+            .toList();
+    long startNanos = System.nanoTime();
+    for (long delayMillis = 2; ; delayMillis = Math.min(2 * delayMillis, 500)) {
+      Set<TopicPartition> openPartitions =
+          Maps.filterValues(
+                  admin.describeProducers(partitions).all().get(),
+                  state ->
+                      state.activeProducers().stream()
+                          .anyMatch(
+                              producer ->
+                                  producerIds.contains(producer.producerId())
+                                      && producer.currentTransactionStartOffset().isPresent()))
+              .keySet();
+      if (openPartitions.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - startNanos > options.timeout().toNanos()) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "partitions %s lack the marker of an ended transaction, which hides their later records; if kafka-transactions.sh find-hanging lists it, add a sink for a new topic with --from retained, and remove this one; aborting the transaction can lose committed records"
+                .formatted(openPartitions),
+            null);
+      }
+      Thread.sleep(delayMillis);
     }
   }
 
