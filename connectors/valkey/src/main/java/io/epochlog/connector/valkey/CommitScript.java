@@ -2,13 +2,15 @@ package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.io.ByteArrayDataOutput;
-import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.core.schema.ColumnType;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -124,37 +126,47 @@ final class CommitScript {
   }
 
   private static byte[] packValues(Object... values) {
-    ByteArrayDataOutput output = ByteStreams.newDataOutput();
-    for (Object value : values) {
-      packValue(output, value);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    // It only buffers. The streams of the JDK take a lock for each byte.
+    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
+    try {
+      for (Object value : values) {
+        packValue(output, value);
+      }
+      output.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return output.toByteArray();
+    return bytes.toByteArray();
   }
 
   /** A null becomes false, because a Lua array cannot hold nil. */
-  private static void packValue(ByteArrayDataOutput output, @Nullable Object value) {
+  private static void packValue(CodedOutputStream output, @Nullable Object value)
+      throws IOException {
     switch (value) {
-      case null -> output.writeByte(FALSE_TAG);
+      case null -> output.writeRawByte(FALSE_TAG);
       case byte[] bytes -> {
         if (bytes.length <= MAX_SHORT_STRING_BYTES) {
-          output.writeByte(SHORT_STRING_TAG | bytes.length);
+          output.writeRawByte(SHORT_STRING_TAG | bytes.length);
         } else {
-          output.writeByte(STRING_TAG);
-          output.writeInt(bytes.length);
+          output.writeRawByte(STRING_TAG);
+          output.writeFixed32NoTag(Integer.reverseBytes(bytes.length));
         }
-        output.write(bytes);
+        output.writeRawBytes(bytes);
       }
       case String text -> packValue(output, text.getBytes(UTF_8));
       case ByteString bytes -> packValue(output, bytes.toByteArray());
-      case Boolean flag -> output.writeByte(flag ? TRUE_TAG : FALSE_TAG);
+      case Boolean flag -> output.writeRawByte(flag ? TRUE_TAG : FALSE_TAG);
       case Integer number -> {
-        output.writeByte(INT32_TAG);
-        output.writeInt(number);
+        output.writeRawByte(INT32_TAG);
+        output.writeFixed32NoTag(Integer.reverseBytes(number));
       }
       case List<?> elements -> {
-        output.writeByte(ARRAY_TAG);
-        output.writeInt(elements.size());
-        elements.forEach(element -> packValue(output, element));
+        output.writeRawByte(ARRAY_TAG);
+        output.writeFixed32NoTag(Integer.reverseBytes(elements.size()));
+        for (Object element : elements) {
+          packValue(output, element);
+        }
       }
       case Object other ->
           throw new IllegalArgumentException("cannot pack a value of " + other.getClass());
