@@ -49,3 +49,14 @@ I expected 40% from the second row, and got 15%. The profile is flat: a call fro
 `HINCRBY` can fail after earlier writes. The script then subtracts what it has added, and takes the general path, which adds beyond 64 bits or names the cause. `HINCRBY` does not tell a new field from a zero. So if the general path fails too, a zero and a missing field of that script's keys can be exchanged until the retry succeeds. Reading each key first would cost the whole gain.
 
 Without Lua, `WATCH`, `HMGET` and a `MULTI` of `HSET` took 4.4 to 5.7 µs of the server's CPU time, against 5.2 to 6.5 for a bare `HINCRBY` script in the same runs. That would also speed up `last` and upserts. It was not built, because `EXEC` can apply only some of its commands, as after a change of the ACL.
+
+Three alternating pairs of `bench --valkey-shards 4 --rate 200000 --checkpoint-interval 50ms --key-count 1000000` had eight cores of a busy machine, and 10 s after 35 s of warm-up. PostgreSQL committed every 2 s. The servers' time includes the benchmark's polls.
+
+| | Servers, µs a row | Freshness p50, ms | p99 | Checkpoint p99 |
+|---|---|---|---|---|
+| The first script | 10.0, 8.0, 10.5 | 1,405, 73, 331 | 3,076, 147, 870 | 373, 55, 212 |
+| The new script, and `ParsedIndexes` | 7.6, 7.8, 7.4 | 101, 88, 92 | 437, 301, 333 | 177, 110, 123 |
+
+The machine's noise exceeds the difference in freshness. With twelve cores and ten million keys, one run each gave 11.2 and 8.1 µs, and a p99 of 252 and 184 ms; the later build also had faster PostgreSQL statements. The target of 150 ms is not met.
+
+Packing the arguments through a buffer without a lock took a worker's time for that from 490 to 570 ns a key to 200 to 320, in three alternating runs of that method alone.
