@@ -1,6 +1,5 @@
 package io.epochlog.benchmarks.peers;
 
-import com.google.common.base.Preconditions;
 import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.InputRows;
 import io.epochlog.cli.verify.TemporaryCluster;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.apache.fluss.client.Connection;
 import org.apache.fluss.client.ConnectionFactory;
 import org.apache.fluss.client.admin.Admin;
@@ -121,7 +121,7 @@ final class FlussCommand extends RowApiCommand {
 
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // A failed append shows in the rows that are read.
-  void transferRows(String name, InputRows input) throws ExecutionException, InterruptedException {
+  void writeRows(String name, InputRows input) throws ExecutionException, InterruptedException {
     sumOverThreads(
         index -> {
           try (Table table = connections.get(index).getTable(getTablePath(name))) {
@@ -132,46 +132,43 @@ final class FlussCommand extends RowApiCommand {
           }
           return 0;
         });
+  }
+
+  @Override
+  void readRows(String name, InputRows input) throws ExecutionException, InterruptedException {
     AtomicLong unreadRowCount = new AtomicLong(rowsPerThread * threadCount);
     readChecksum =
-        sumOverThreads(bucket -> readBucket(name, bucket, new FlussRow(input), unreadRowCount));
+        sumOverThreads(bucket -> readBucket(name, bucket, listReadKinds(input), unreadRowCount));
   }
 
   @Override
   void verifyAndDropLog(String name, InputRows input)
       throws ExecutionException, InterruptedException {
-    long expectedChecksum =
-        sumOverThreads(
-            index -> {
-              FlussRow row = new FlussRow(input);
-              AtomicLong sum = new AtomicLong();
-              row.visitRows(input, index, rowsPerThread, () -> sum.addAndGet(row.hashRow(row)));
-              return sum.get();
-            });
-    Preconditions.checkState(
-        readChecksum == expectedChecksum,
-        "%s: expected checksum %s, but got %s",
-        name,
-        expectedChecksum,
-        readChecksum);
+    verifyChecksum(name, input, readChecksum);
     admin.dropTable(getTablePath(name), false).get();
   }
 
-  private long readBucket(String name, int bucket, FlussRow hasher, AtomicLong unreadRowCount)
+  private long readBucket(String name, int bucket, Kind[] kinds, AtomicLong unreadRowCount)
       throws Exception {
     long checksum = 0;
     try (Table table = connections.get(bucket).getTable(getTablePath(name));
-        LogScanner scanner = table.newScan().createLogScanner()) {
+        LogScanner scanner = createScanner(table, kinds.length)) {
       scanner.subscribeFromBeginning(bucket);
       while (unreadRowCount.get() > 0 && !Thread.currentThread().isInterrupted()) {
         ScanRecords records = scanner.poll(Duration.ofMillis(50));
         for (ScanRecord record : records) {
-          checksum += hasher.hashRow(record.getRow());
+          checksum += RowHashes.hashRow(kinds, record.getRow());
         }
         unreadRowCount.addAndGet(-records.count());
       }
     }
     return checksum;
+  }
+
+  private static LogScanner createScanner(Table table, int columnCount) {
+    return columnCount == table.getTableInfo().getRowType().getFieldCount()
+        ? table.newScan().createLogScanner()
+        : table.newScan().project(IntStream.range(0, columnCount).toArray()).createLogScanner();
   }
 
   private static TablePath getTablePath(String name) {

@@ -7,7 +7,6 @@ import io.epochlog.core.schema.ColumnType.Kind;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.UUID;
 import org.apache.fluss.row.BinaryString;
 import org.apache.fluss.row.Decimal;
 import org.apache.fluss.row.InternalArray;
@@ -20,7 +19,7 @@ import org.apache.fluss.row.TimestampNtz;
  * A view of one row of a generated batch, which allocates nothing for each row. Not thread-safe.
  */
 final class FlussRow implements InternalRow {
-  private static final VarHandle LONGS =
+  static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final RowBatch batch;
@@ -49,28 +48,6 @@ final class FlussRow implements InternalRow {
             visitor.run();
           }
         });
-  }
-
-  /** Hashes every value of {@code row}, which has this view's schema. */
-  long hashRow(InternalRow row) {
-    long hash = 0;
-    for (int field = 0; field < kinds.length; field++) {
-      long value =
-          switch (kinds[field]) {
-            case INT8 -> row.getByte(field);
-            case INT16 -> row.getShort(field);
-            case INT32 -> row.getInt(field);
-            case FLOAT32 -> Float.floatToRawIntBits(row.getFloat(field));
-            case STRING -> (long) LONGS.get(row.getBinary(field, 8), 0);
-            case UUID -> {
-              byte[] bytes = row.getBinary(field, 16);
-              yield (long) LONGS.get(bytes, 0) * 31 + (long) LONGS.get(bytes, 8);
-            }
-            default -> row.getLong(field);
-          };
-      hash = Long.rotateLeft(hash ^ value, 23) * 0x9E3779B97F4A7C15L;
-    }
-    return hash;
   }
 
   @Override

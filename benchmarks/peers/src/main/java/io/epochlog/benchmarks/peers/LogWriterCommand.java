@@ -14,6 +14,7 @@ import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
@@ -23,6 +24,7 @@ import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.tls.Role;
@@ -37,12 +39,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** Writes through {@link LogWriter} into a digest sink, with a checkpoint each second. */
+/**
+ * Writes through {@link LogWriter} into a digest sink or a consumer, with a checkpoint each second.
+ */
 @Command(name = "log-writer", description = "One LogWriter call for each row, into a digest sink.")
 @SuppressWarnings("NullAway.Init") // Set by startServers.
 final class LogWriterCommand extends RowApiCommand {
@@ -56,6 +61,7 @@ final class LogWriterCommand extends RowApiCommand {
   private Path directory;
   private LocalCluster cluster;
   private AdminClient admin;
+  private long readChecksum;
 
   @Override
   List<ProcessHandle> startServers(TemporaryCluster temporary) throws IOException {
@@ -72,6 +78,14 @@ final class LogWriterCommand extends RowApiCommand {
 
   @Override
   void createLog(String name, InputRows input) throws IOException {
+    String query =
+        listReadColumns(input).stream()
+            .map(Column::name)
+            .collect(Collectors.joining(", ", "SELECT ", " FROM log"));
+    Map<String, String> sink =
+        isReadMeasurement()
+            ? Map.of("name", "check", "type", "consumer", "query", query)
+            : Map.of("name", "check", "type", "digest", "path", name + ".db");
     Map<String, Object> job =
         Map.of(
             "name",
@@ -85,14 +99,14 @@ final class LogWriterCommand extends RowApiCommand {
             "source",
             Map.of("type", "external"),
             "sinks",
-            List.of(Map.of("name", "check", "type", "digest", "path", name + ".db")));
+            List.of(sink));
     Path file =
         Files.writeString(directory.resolve("job.yaml"), new YAMLMapper().writeValueAsString(job));
     admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
   }
 
   @Override
-  void transferRows(String name, InputRows input) throws Exception {
+  void writeRows(String name, InputRows input) throws Exception {
     try (LogClient log =
         LogClient.connect(cluster.getClientConfigFile().resolveSibling("writer.yaml"), name)) {
       Checkpoint last = log.getInitialCheckpoint();
@@ -116,14 +130,27 @@ final class LogWriterCommand extends RowApiCommand {
       }
       writers.forEach(LogWriter::close);
     }
+  }
+
+  @Override
+  void readRows(String name, InputRows input) throws Exception {
+    if (isReadMeasurement()) {
+      ReaderConfig config =
+          ReaderConfig.create(
+              cluster.getClientConfigFile().resolveSibling("consumer.yaml"), name, "check");
+      readChecksum =
+          sumOverThreads(
+              index ->
+                  new ChecksumReader(listReadKinds(input))
+                      .readChecksum(config.withPart(index, threadCount)));
+    }
     Polling.waitUntil(
         DRAIN_TIMEOUT,
         Duration.ofMillis(100),
         () -> admin.getJobStatus(name).getBacklogRows() == 0);
   }
 
-  @Override
-  void verifyAndDropLog(String name, InputRows input) throws SQLException {
+  private void verifyDigests(String name, InputRows input) throws SQLException {
     long[] rowCounts = new long[threadCount];
     Arrays.fill(rowCounts, rowsPerThread);
     CheckResult check =
@@ -134,6 +161,15 @@ final class LogWriterCommand extends RowApiCommand {
             rowCounts,
             admin.getJobStatus(name).getSpec().getVnodeCount());
     Preconditions.checkState(check.isCorrect(), "%s: %s", name, check.problems());
+  }
+
+  @Override
+  void verifyAndDropLog(String name, InputRows input) throws Exception {
+    if (isReadMeasurement()) {
+      verifyChecksum(name, input, readChecksum);
+    } else {
+      verifyDigests(name, input);
+    }
     PrintWriter output = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
     Main.runCommand(
         output,

@@ -1,10 +1,13 @@
 package io.epochlog.benchmarks.peers;
 
+import com.google.common.base.Preconditions;
 import io.epochlog.cli.verify.InputRows;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.connector.generator.GeneratorOptions;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.generator.RowShape;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType.Kind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -39,6 +43,12 @@ abstract class RowApiCommand implements Callable<Integer> {
   @Option(names = "--warm-up-rounds", description = "Unmeasured rounds.")
   private int warmUpRoundCount = 2;
 
+  @Option(
+      names = "--read-columns",
+      paramLabel = "N",
+      description = "Measure only the read, of at most the first N columns.")
+  int readColumnCount;
+
   @Option(names = "--seed", description = "Selects the rows.")
   private long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
@@ -54,8 +64,11 @@ abstract class RowApiCommand implements Callable<Integer> {
 
   abstract void createLog(String name, InputRows input) throws Exception;
 
-  /** Writes and reads every row. Split N of {@code input} belongs to thread N. */
-  abstract void transferRows(String name, InputRows input) throws Exception;
+  /** Writes every row. Split N of {@code input} belongs to thread N. */
+  abstract void writeRows(String name, InputRows input) throws Exception;
+
+  /** Returns once every row has been read. */
+  abstract void readRows(String name, InputRows input) throws Exception;
 
   /** Throws if the rows that were read differ from {@code input}, and deletes the log. */
   abstract void verifyAndDropLog(String name, InputRows input) throws Exception;
@@ -75,9 +88,15 @@ abstract class RowApiCommand implements Callable<Integer> {
       for (int round = 0; round < warmUpRoundCount + roundCount; round++) {
         String name = "round" + round;
         createLog(name, input);
+        if (isReadMeasurement()) {
+          writeRows(name, input);
+        }
         long clientNanos = -sumCpuNanos(client);
         long serverNanos = -sumCpuNanos(servers);
-        transferRows(name, input);
+        if (!isReadMeasurement()) {
+          writeRows(name, input);
+        }
+        readRows(name, input);
         clientNanos += sumCpuNanos(client);
         serverNanos += sumCpuNanos(servers);
         verifyAndDropLog(name, input);
@@ -94,6 +113,41 @@ abstract class RowApiCommand implements Callable<Integer> {
         "{\"verified\":true,\"rows_per_core_second\":%s,\"seed\":%d}%n",
         rates.subList(warmUpRoundCount, rates.size()), seed);
     return 0;
+  }
+
+  final boolean isReadMeasurement() {
+    return readColumnCount > 0;
+  }
+
+  final List<Column> listReadColumns(InputRows input) {
+    return input.generator().getSchema().columns().stream()
+        .limit(isReadMeasurement() ? readColumnCount : Long.MAX_VALUE)
+        .toList();
+  }
+
+  final Kind[] listReadKinds(InputRows input) {
+    return listReadColumns(input).stream().map(column -> column.type().kind()).toArray(Kind[]::new);
+  }
+
+  /** Throws unless {@code checksum} is the sum of the hashes of all rows of {@code input}. */
+  final void verifyChecksum(String name, InputRows input, long checksum)
+      throws ExecutionException, InterruptedException {
+    Kind[] kinds = listReadKinds(input);
+    long expectedChecksum =
+        sumOverThreads(
+            index -> {
+              FlussRow row = new FlussRow(input);
+              AtomicLong sum = new AtomicLong();
+              row.visitRows(
+                  input, index, rowsPerThread, () -> sum.addAndGet(RowHashes.hashRow(kinds, row)));
+              return sum.get();
+            });
+    Preconditions.checkState(
+        checksum == expectedChecksum,
+        "%s: expected checksum %s, but got %s",
+        name,
+        expectedChecksum,
+        checksum);
   }
 
   final long sumOverThreads(ThreadTask task) throws ExecutionException, InterruptedException {
