@@ -22,6 +22,7 @@ enum Scenario {
   UPGRADE(FaultModel.UPGRADE, false),
   EXTERNAL_UPGRADE(FaultModel.UPGRADE, true),
   KEY_ORDER(FaultModel.KEY_ORDER, false),
+  CONSUMER(FaultModel.CONSUMER, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -36,6 +37,7 @@ enum Scenario {
     UPGRADE(7_000_000_000L),
     KEY_ORDER(8_000_000_000L),
     RAFT(9_000_000_000L),
+    CONSUMER(9_500_000_000L),
     RESTORES(10_000_000_000L);
 
     private final long salt;

@@ -152,6 +152,8 @@ final class Simulation {
         world -> {
           if (scenario == Scenario.RAFT) {
             RaftSimulation.runSeed(world);
+          } else if (scenario == Scenario.CONSUMER) {
+            new ConsumerSimulation(world).runPhases();
           } else {
             new Simulation(world, scenario, seed).runPhases();
           }

@@ -69,7 +69,7 @@ class SimulationTest {
       case WORKER_SHORTAGE -> LongStream.range(0, 1);
       case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());
       case RESTORES, STALE_ANSWERS, UPGRADE -> LongStream.range(0, 30);
-      case KEY_ORDER, RAFT -> LongStream.range(0, 100);
+      case CONSUMER, KEY_ORDER, RAFT -> LongStream.range(0, 100);
     };
   }
 }

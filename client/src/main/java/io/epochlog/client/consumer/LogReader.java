@@ -29,7 +29,6 @@ import io.epochlog.rpc.proto.DescribeConsumerResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.OpenReaderRequest;
 import io.epochlog.rpc.proto.OpenReaderResponse;
-import io.epochlog.rpc.proto.ReportReaderRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
@@ -247,10 +246,7 @@ public final class LogReader implements AutoCloseable {
    */
   public void commitBarrier(Barrier barrier) {
     checkArgument(barrier.sinkId.equals(id.getSinkId()), "the barrier belongs to another consumer");
-    sendRequest(
-        Request.newBuilder()
-            .setReportReader(
-                ReportReaderRequest.newBuilder().setSinkTask(id).setCommit(barrier.points)));
+    sendRequest(session.createCommit(barrier));
   }
 
   /** Ends the reader without a commit. */

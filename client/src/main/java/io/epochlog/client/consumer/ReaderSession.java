@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An opened reader's stream and its reports to the coordinator. If the reader starts after the
  * committed points, it first finds their sequences from the indexes. Confined to the reader loop.
+ * It is public for the simulator; applications use {@link LogReader}.
  */
-final class ReaderSession {
+public final class ReaderSession {
   private final ReaderContext context;
   private final SinkTaskId id;
   private final SinkTaskClient log;
@@ -51,7 +52,7 @@ final class ReaderSession {
    *
    * @param startEpochs for each vnode, the last epoch to skip, or -1 for the committed one
    */
-  ReaderSession(
+  public ReaderSession(
       ReaderContext context,
       SinkTaskId id,
       OpenReaderResponse opened,
@@ -84,7 +85,7 @@ final class ReaderSession {
   }
 
   /** Returns the position of the first row, or null while it is being located. */
-  @Nullable Barrier findStart() {
+  public @Nullable Barrier findStart() {
     checkRefusal();
     if (stream == null) {
       context.memory().addSinkTask(id.getSinkId());
@@ -108,7 +109,7 @@ final class ReaderSession {
   }
 
   /** Returns a barrier if epochs without rows have passed. No step may be running. */
-  @Nullable Barrier skipEmptyEpochs() {
+  public @Nullable Barrier skipEmptyEpochs() {
     checkRefusal();
     EpochStream rows = requireNonNull(stream);
     return !directives.getPaused() && rows.skipEmptyEpochs()
@@ -117,7 +118,7 @@ final class ReaderSession {
   }
 
   /** Returns blocks of one epoch, if any can be decoded now. */
-  @Nullable DecodeStep takeStep() {
+  public @Nullable DecodeStep takeStep() {
     EpochStream rows = requireNonNull(stream);
     if (directives.getPaused()) {
       return null;
@@ -131,11 +132,18 @@ final class ReaderSession {
   }
 
   /** Advances past {@code step}, and returns a barrier if that has ended its epoch. */
-  @Nullable Barrier finishStep(DecodeStep step) {
+  public @Nullable Barrier finishStep(DecodeStep step) {
     EpochStream rows = requireNonNull(stream);
     rows.finishStep(step);
     rows.fetchAhead();
     return rows.isAtBoundary() ? createBarrier(rows.getPosition()) : null;
+  }
+
+  /** Returns the request that commits {@code barrier}. Thread-safe. */
+  public Request.Builder createCommit(Barrier barrier) {
+    return Request.newBuilder()
+        .setReportReader(
+            ReportReaderRequest.newBuilder().setSinkTask(id).setCommit(barrier.points));
   }
 
   boolean isPaused() {

@@ -144,14 +144,23 @@ public final class ConsumerController {
     if (next.equals(current)) {
       return completedFuture(null);
     }
-    return commands.submitCommand(
-        Command.newBuilder()
-            .setStartGeneration(
-                StartGeneration.newBuilder()
-                    .setLogId(log.getId().toString())
-                    .setSinkId(sink.getId().toString())
-                    .setGeneration(readers.getGeneration().value() + 1)
-                    .setPlan(createPlan(next))));
+    long generation = readers.getGeneration().value() + 1;
+    return commands
+        .submitCommand(
+            Command.newBuilder()
+                .setStartGeneration(
+                    StartGeneration.newBuilder()
+                        .setLogId(log.getId().toString())
+                        .setSinkId(sink.getId().toString())
+                        .setGeneration(generation)
+                        .setPlan(createPlan(next))))
+        // An earlier plan whose outcome was unknown may have taken this generation. Clients retry.
+        .exceptionallyCompose(
+            failure ->
+                CompletableFuture.failedFuture(
+                    readers.getGeneration().value() >= generation
+                        ? Term.createNotLeaderError()
+                        : failure));
   }
 
   private List<PlannedSinkTask> listReaders() {
