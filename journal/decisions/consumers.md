@@ -11,4 +11,6 @@ Applications needed to read rows, with the cap, the read budget and the fencing 
 
 The first model test never ended. Its application had stored the last position and stopped before the commit, and no later reader had a barrier to commit. So a reader exposes its start as a barrier, and the example commits that first.
 
-The simulator does not run consumers yet.
+The simulator's `consumer` scenario runs the production `ReaderSession`. Seed 77 of the first 300 found a bug: opening a reader failed with "generation 4 does not follow generation 4". The leader builds a plan once the previous append has returned, but an append with an unknown outcome can still apply later. That refusal is now one that the client retries.
+
+`log rows` still reads through `RowInspector`. `EpochStream` needs a sink task's identity and each vnode's sequence at its start, stops at a gap, and retries a missing blob forever. An inspector starts at any epoch, and prints what remains of partly reclaimed ones.
