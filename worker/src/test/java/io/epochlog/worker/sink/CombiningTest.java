@@ -8,6 +8,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink task whose sink sums the rows' sequences by key. */
@@ -119,9 +120,11 @@ class CombiningTest extends SinkTaskFixture {
     assertDeliveredWithin(20);
   }
 
-  @Test
-  void readsALongBacklogOnceIfEachBlockHasEveryVnode() {
-    log.blockBytes = 1 << 20;
+  @ParameterizedTest
+  @CsvSource({"1000000, 50", "400, 0"})
+  void readsALongBacklogOnceIfBlocksAreWideOrKeysAreUnique(int blockBytes, int keyCount) {
+    log.blockBytes = blockBytes;
+    log.keyCount = keyCount;
     startOnLongBacklog();
     assertDeliveredWithin(20);
     assertThat(server.readBytes).isLessThanOrEqualTo(log.getTotalBytes());

@@ -383,10 +383,12 @@ public final class Combiner {
 
   private void updatePass(double limitBytes) {
     long lastReadableEpoch = log.findLastReadableEpoch().orElse(0);
+    // With 0 bytes, unique keys would count as repeating.
+    long tableBytes = Math.max(1, sumAllocatedBytes(backlog.getVnodes()));
     if (connected
         && vnodesPerBlock > 0
         && hasLongBacklog(lastReadableEpoch)
-        && repeats.hasRepeatingKeys(sumAllocatedBytes(backlog.getVnodes()) / limitBytes)) {
+        && repeats.hasRepeatingKeys(tableBytes / limitBytes)) {
       passes.startPipeline(vnodesPerBlock, lastReadableEpoch).ifPresent(this::removeFromPass);
     }
     while (sumAllocatedBytes(passes.getVnodes()) >= limitBytes
