@@ -57,6 +57,7 @@ public final class ConsumeCommand extends ClientCommand
   private boolean wasPaused;
 
   @Override
+  @SuppressWarnings("ClosingStandardOutputStreams") // ArrowRowWriter never closes its target.
   public Integer call() throws IOException, InterruptedException {
     if (follow && noCommit) {
       throw new CommandException(
