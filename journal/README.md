@@ -30,6 +30,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [File source](decisions/file-source.md)
 - [Finding and fetching a reader's blocks](decisions/finding-blocks.md)
 - [Changelogs and unsafe jobs in the Flink sink](decisions/flink-changelogs.md)
+- [The Flink SQL connector and the Flink source](decisions/flink-sql-and-source.md)
 - [Merging partial aggregates in SQL sinks](decisions/grouped-queries-in-sql-sinks.md)
 - [Iceberg on S3](decisions/iceberg-on-s3.md)
 - [Many active Iceberg partitions](decisions/iceberg-partition-spill.md)
@@ -40,8 +41,10 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [JVM options by machine size](decisions/jvm-defaults.md)
 - [Dead letters, lag and several topics](decisions/kafka-dead-letters-and-lag.md)
 - [Fetch requests in place of Kafka's consumer](decisions/kafka-fetch-requests.md)
+- [A schedule for Kafka fetches](decisions/kafka-fetch-schedule.md)
 - [Exact checks of key order and of compaction gaps in the Kafka source](decisions/kafka-key-order.md)
 - [Key order when a topic gains partitions](decisions/kafka-partition-growth.md)
+- [The Kafka sink's fencing and progress](decisions/kafka-sink.md)
 - [The Kafka source](decisions/kafka-source.md)
 - [Checking key order in the sink's transaction](decisions/key-order-check-in-sinks.md)
 - [Keys beyond memory](decisions/keys-beyond-memory.md)
@@ -57,12 +60,16 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Writers never infer a delete](decisions/no-inferred-deletes.md)
 - [Metrics, the dashboard and inspection](decisions/operations.md)
 - [Test suites that run side by side](decisions/parallel-test-suites.md)
+- [Fast paths for JSON and Avro](decisions/parser-fast-paths.md)
 - [The pipeline benchmark, its peers and the full-size scripts](decisions/pipeline-benchmark.md)
+- [A catch-up after a restart](decisions/pipelined-catch-up.md)
 - [Planned restarts, a larger group and stalled links](decisions/planned-restarts.md)
+- [Keyed PostgreSQL writes from sorted arrays](decisions/postgres-arrays.md)
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
 - [Repair is limited by bytes, not by the number of blobs](decisions/repair-by-bytes.md)
+- [Starting a sink at a time or an epoch](decisions/replay-from-an-epoch.md)
 - [A restore checks whether a prepared successor was stored](decisions/restore-of-a-predecessor.md)
 - [Retention and rewind](decisions/retention-and-rewind.md)
 - [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
@@ -103,11 +110,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Failover under load](measurements/failover-under-load.md)
 - [Testing the three failures that appear at scale](measurements/failures-at-scale.md)
 - [The full-scale run](measurements/full-scale-run.md)
+- [The fraud pipeline at full size](measurements/full-size-pipeline.md)
 - [Speed of the file source and the SQL sinks](measurements/interface-speed.md)
 - [The Kafka baseline](measurements/kafka-baseline.md)
 - [The Kafka driver starved its own producers](measurements/kafka-driver-starvation.md)
 - [The CPU cost of fetching from Kafka](measurements/kafka-fetch-cost.md)
 - [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
+- [LogReader against Fluss's scanner](measurements/log-reader-and-fluss.md)
 - [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
 - [What a 50 ms interval costs](measurements/short-intervals.md)
@@ -284,8 +293,10 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`accept_loss` moved a pending order barrier](bugs/kafka/accept-loss-moves-barrier.md)
 - [An added topic had older records of saved keys](bugs/kafka/added-topic-with-older-records.md)
 - [An order barrier before an overtaken tombstone](bugs/kafka/barrier-before-overtaken-tombstone.md)
+- [The barrier of one topic hid a move in another](bugs/kafka/barrier-covers-other-topics.md)
 - [An order barrier hid a move behind an unfetched record](bugs/kafka/barrier-hides-unfetched-record.md)
 - [Dead letters stalled after a broker's crash, and under a quota](bugs/kafka/dead-letters-stall.md)
+- [Dead letters throttled their partition](bugs/kafka/dead-letters-throttled-their-partition.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
 - [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
 - [A growth misordered tombstones for a sink with `version_column`](bugs/kafka/growth-version-tombstone.md)
@@ -372,10 +383,12 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [An abort went to a connection that its task had already replaced](bugs/sql/abort-misses-reopened-connection.md)
 - [An added NOT NULL column made dead letters of the backlog](bugs/sql/added-not-null-column.md)
 - [A reload made the PostgreSQL sink commit asynchronously](bugs/sql/asynchronous-commit-after-reload.md)
+- [A backfill hid a key's move from the sink that keeps `last`](bugs/sql/backfill-hides-moved-key.md)
 - [A column that was added before the first claim never reached an existing table](bugs/sql/column-added-before-first-claim.md)
 - [Dead letters were stored twice after a restore without their table](bugs/sql/dead-letters-stored-twice.md)
 - [A delete was refused for a value that it never writes](bugs/sql/delete-checks-unwritten-values.md)
 - [Keys returned after a job had deleted every key](bugs/sql/deleted-every-key.md)
+- [A detached partition or a renamed progress table hid a table's writers](bugs/sql/detached-partition-loses-its-writers.md)
 - [`job drop` discarded pending dead letters](bugs/sql/drop-discards-dead-letters.md)
 - [After a TRUNCATE, a shard kept the deletes of an adopted key table](bugs/sql/emptied-shard-keeps-earlier-deletes.md)
 - [An ended sink could still commit](bugs/sql/ended-sink-still-commits.md)
@@ -407,6 +420,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Second jobs passed the layout check and stored keys in two shards](bugs/sql/second-job-shard-layout.md)
 - [The runbook's copy of the key table failed at a second change of shards](bugs/sql/second-reshard-key-table.md)
 - [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
+- [Two jobs with overlapping shards started on empty tables](bugs/sql/shard-lists-on-empty-tables.md)
 - [Two jobs listed overlapping shards](bugs/sql/shard-lists-that-overlap.md)
 - [Ten sinks take all connections of a server](bugs/sql/sinks-exhaust-server-connections.md)
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
