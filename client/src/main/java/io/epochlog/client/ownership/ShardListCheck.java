@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Stops a new keyed sink that has only some shards in common with another one.
@@ -37,14 +38,20 @@ public final class ShardListCheck {
 
   private final SinkClaim claim;
   private final OwnershipContext context;
-  private final Registry registry;
+  private final ResumableRegistry registry;
+  private final boolean comparesLists;
   private final int shardCount;
 
-  /** Creates the check for {@code claim}, which has an ownership context. */
-  public ShardListCheck(SinkClaim claim, int shardCount, Registry registry) {
+  /**
+   * Creates the check for {@code claim}, which has an ownership context.
+   *
+   * @param comparesLists see {@link #isComparisonRequired}
+   */
+  public ShardListCheck(SinkClaim claim, int shardCount, Registry registry, boolean comparesLists) {
     this.claim = claim;
     this.shardCount = shardCount;
-    this.registry = registry;
+    this.registry = new ResumableRegistry(registry, claim, comparesLists);
+    this.comparesLists = comparesLists;
     context = claim.ownershipContext().orElseThrow();
   }
 
@@ -58,11 +65,10 @@ public final class ShardListCheck {
   /**
    * Registers the sink in all shards, before it stores progress in one.
    *
-   * @param comparesLists see {@link #isComparisonRequired}
    * @throws SinkException only with {@code comparesLists}: of kind {@code REJECTED} if the lists
    *     differ, or the failure of a shard
    */
-  public void registerSink(boolean comparesLists) throws SinkException {
+  public void registerSink() throws SinkException {
     try {
       // A sink that stops here leaves no registration that would stop the other sink.
       if (comparesLists) {
@@ -76,6 +82,9 @@ public final class ShardListCheck {
         }
       }
     } catch (SinkException e) {
+      if (e.getKind() == SinkException.Kind.RETRYABLE) {
+        registry.saveAnswers();
+      }
       // Otherwise the first claim of the failed shard repeats the registration.
       if (comparesLists) {
         throw e;
@@ -91,7 +100,7 @@ public final class ShardListCheck {
             .setLogId(claim.logId().toString())
             .setJobName(context.job().getName())
             .setShardCount(shardCount);
-    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+    for (int shardIndex : listShardIndexes()) {
       registry.writeRegistration(record.setShardIndex(shardIndex).build(), isComplete);
     }
   }
@@ -129,10 +138,17 @@ public final class ShardListCheck {
 
   private List<ShardWriters> readShards() throws SinkException {
     List<ShardWriters> shards = new ArrayList<>();
-    for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+    for (int shardIndex : listShardIndexes()) {
       shards.add(registry.readWriters(shardIndex));
     }
     return shards;
+  }
+
+  /** Sink tasks start at different shards, so that they do not all connect to one at once. */
+  private int[] listShardIndexes() {
+    return IntStream.range(0, shardCount)
+        .map(offset -> (claim.vnodes().start() + offset) % shardCount)
+        .toArray();
   }
 
   private static Optional<WriterRecord> findPartialSink(

@@ -122,7 +122,7 @@ final class TableOwnership {
       boolean isNewSink = ShardListCheck.isComparisonRequired(claim, wasAccepted);
       SqlShardRegistry registry =
           new SqlShardRegistry(session, options, claim, fetchKnownSinks(), isNewSink);
-      new ShardListCheck(claim, options.shardCount(), registry).registerSink(isNewSink);
+      new ShardListCheck(claim, options.shardCount(), registry, isNewSink).registerSink();
     }
   }
 

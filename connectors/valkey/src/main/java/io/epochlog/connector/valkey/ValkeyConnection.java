@@ -103,8 +103,11 @@ final class ValkeyConnection implements SinkConnection {
             if (initial.stream().noneMatch(VnodeProgress::isMissing)
                 && client.hlen(progressKey) == 0) {
               new ShardListCheck(
-                      claim, options.shards().size(), new ValkeyShardRegistry(options, claim))
-                  .registerSink(ShardListCheck.isComparisonRequired(claim, wasAccepted));
+                      claim,
+                      options.shards().size(),
+                      new ValkeyShardRegistry(options, claim),
+                      ShardListCheck.isComparisonRequired(claim, wasAccepted))
+                  .registerSink();
             }
           }
           for (List<VnodeProgress> part : Lists.partition(initial, SCRIPT_ITEM_COUNT)) {
