@@ -37,6 +37,7 @@
     <module>connectors/iceberg</module>
     <module>local-servers</module>
     <module>test-support</module>
+    <module>jobs</module>
     <module>cli</module>
     <module>connectors/flink</module>
     <module>examples</module>
@@ -142,6 +143,11 @@
       <dependency>
         <groupId>io.epochlog</groupId>
         <artifactId>epochlog-valkey</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-jobs</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

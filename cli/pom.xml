@@ -91,8 +91,8 @@
       <version>3.55.1</version>
     </dependency>
     <dependency>
-      <groupId>com.github.jsqlparser</groupId>
-      <artifactId>jsqlparser</artifactId>
+      <groupId>io.epochlog</groupId>
+      <artifactId>epochlog-jobs</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -68,7 +68,7 @@ public final class CardEventJob {
   /** Submits the job, and waits until every sink has committed rows. */
   public CardEventJob(TestCluster cluster, long rowsPerSecond, TestSink... sinks)
       throws IOException {
-    this(cluster, rowsPerSecond, cluster.getAdmin()::submitJob, sinks);
+    this(cluster, rowsPerSecond, cluster.getAdmin()::submitUncheckedJob, sinks);
   }
 
   /** {@code submitter} submits the request, or {@code job.yaml} in the cluster's directory. */

@@ -76,7 +76,7 @@ final class IcebergJob implements AutoCloseable {
                 source,
                 "sinks",
                 List.of(sink)));
-    cluster.getAdmin().submitJob(job.request());
+    cluster.getAdmin().submitUncheckedJob(job.request());
   }
 
   JdbcCatalog getCatalog() {

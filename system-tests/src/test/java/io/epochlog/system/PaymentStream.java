@@ -3,7 +3,7 @@ package io.epochlog.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.epochlog.cli.common.Polling;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;

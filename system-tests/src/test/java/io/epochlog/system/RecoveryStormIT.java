@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Polling;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.BlobNodeCounters;

@@ -151,7 +151,7 @@ class StaleReportsIT {
                     "lake",
                     "table",
                     "lake.events")));
-    admin.submitJob(GeneratorJob.create(directory.resolve("job.yaml"), job).request());
+    admin.submitUncheckedJob(GeneratorJob.create(directory.resolve("job.yaml"), job).request());
   }
 
   private void runStartPhases(PhaseKind kind, int actorCount) {

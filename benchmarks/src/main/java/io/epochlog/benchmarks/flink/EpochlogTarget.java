@@ -3,12 +3,12 @@ package io.epochlog.benchmarks.flink;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.connector.flink.EpochlogSink;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
@@ -58,7 +58,7 @@ final class EpochlogTarget implements Target {
                 .setNodeCount(Role.WORKER, 1));
     configFile = cluster.getClientConfigFile().resolveSibling("writer.yaml");
     admin = cluster.createAdminClient();
-    admin.submitJob(
+    admin.submitUncheckedJob(
         new JobFileParser(ConnectorRegistry.load())
             .parseJobFile(
                 Files.writeString(temporary.getDirectory().resolve("job.yaml"), JOB_FILE)));

@@ -8,12 +8,12 @@ import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.BaseCommand;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.proto.ClusterEvent;
@@ -208,7 +208,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           .setShardCount(1)
           .setMaxConnections(load.workerCount * sinkTasksPerWorker);
     }
-    admin.submitJob(request.build());
+    admin.submitUncheckedJob(request.build());
   }
 
   /** Adds the blobs that the leader expects for the outage, at the blob age that it chooses. */

@@ -1,13 +1,13 @@
 package io.epochlog.benchmarks.kafka;
 
 import com.google.protobuf.ByteString;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.connector.generator.OfferSchedule;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.common.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

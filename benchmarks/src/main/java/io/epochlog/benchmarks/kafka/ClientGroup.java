@@ -1,7 +1,7 @@
 package io.epochlog.benchmarks.kafka;
 
 import io.epochlog.cli.bench.ProcessMeter;
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.testing.KafkaCluster;
 import java.io.IOException;
 import java.io.ObjectInputStream;

@@ -2,8 +2,8 @@ package io.epochlog.benchmarks.kafka;
 
 import io.epochlog.cli.bench.BenchSink;
 import io.epochlog.cli.bench.LoadOptions;
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.core.text.Quantities;
+import io.epochlog.jobs.common.CommandException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

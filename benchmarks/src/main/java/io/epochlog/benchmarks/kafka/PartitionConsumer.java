@@ -1,8 +1,8 @@
 package io.epochlog.benchmarks.kafka;
 
-import io.epochlog.cli.common.Polling;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.jobs.common.Polling;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;

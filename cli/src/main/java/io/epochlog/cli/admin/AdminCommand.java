@@ -2,10 +2,12 @@ package io.epochlog.cli.admin;
 
 import io.epochlog.cli.admin.StatusWaiter.Progress;
 import io.epochlog.cli.common.ClientCommand;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Plugins;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.jobs.EndedSinks;
+import io.epochlog.jobs.JobAdmin;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Plugins;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -17,7 +19,7 @@ import java.util.function.Function;
 
 /** What the job, sink and node commands share. */
 abstract class AdminCommand extends ClientCommand {
-  static final String DISCARD_OPTION = "--discard-undelivered";
+  static final String DISCARD_OPTION = EndedSinks.DISCARD_OPTION;
   static final String DISCARD_DESCRIPTION =
       "Go ahead at once, even if saved rows are lost to a sink.";
   static final String DISCARD_RETAINED_OPTION = "--discard-retained";
@@ -38,6 +40,10 @@ abstract class AdminCommand extends ClientCommand {
     return isClusterSelected()
         ? connectors.withFeatureLevel(queryCluster(AdminClient::getFeatureLevel))
         : connectors;
+  }
+
+  final JobAdmin createJobAdmin(AdminClient admin) {
+    return new JobAdmin(admin, Plugins.loadConnectors(), this::printNotice);
   }
 
   /** Returns a wait that prints each new reason, so that a pause of a minute is explained. */

@@ -1,10 +1,10 @@
 package io.epochlog.cli.admin;
 
 import io.epochlog.cli.common.ClientCommand;
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.common.CommandException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

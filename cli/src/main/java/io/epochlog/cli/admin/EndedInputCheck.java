@@ -2,14 +2,14 @@ package io.epochlog.cli.admin;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Plugins;
-import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceState;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Plugins;
+import io.epochlog.jobs.jobfile.StoredJob;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobStatus;

@@ -1,23 +1,26 @@
 package io.epochlog.cli.admin;
 
-import static io.epochlog.cli.common.Formats.formatBytes;
-import static io.epochlog.cli.common.Formats.formatCount;
+import static io.epochlog.jobs.common.Formats.formatBytes;
+import static io.epochlog.jobs.common.Formats.formatCount;
 
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Limits;
-import io.epochlog.cli.common.Plugins;
 import io.epochlog.cli.common.TextTable;
-import io.epochlog.cli.common.YamlValue;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.coordinator.state.CheckpointHistory;
 import io.epochlog.core.schema.ColumnType;
+import io.epochlog.jobs.EndedSinks;
+import io.epochlog.jobs.JobAdmin;
+import io.epochlog.jobs.JobAdmin.Statements;
+import io.epochlog.jobs.ReplayGuard;
+import io.epochlog.jobs.ShardLayout;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Limits;
+import io.epochlog.jobs.common.Plugins;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.DropJobRequest;
@@ -28,7 +31,6 @@ import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -54,30 +56,20 @@ public final class JobCommand extends AdminCommand {
           boolean areRowsMoved) {
     ConnectorRegistry connectors = dryRun ? Plugins.loadConnectors() : loadConnectors();
     SubmitJobRequest request = new JobFileParser(connectors).parseJobFile(file);
-    if (!allowsReplay) {
-      ReplayGuard.checkDistinctTargets(connectors, request);
-    }
     String summary =
         "job %s (splits: %s, sinks: %s)."
             .formatted(
                 request.getJob().getName(), request.getSplitIdsCount(), request.getSinksCount());
     if (dryRun) {
-      TargetCheck.checkSinks(connectors, request, this::printNotice);
+      JobAdmin.validateJob(
+          connectors, request, new Statements(allowsReplay, areRowsMoved), this::printNotice);
       printLine("Validated " + summary);
       return;
     }
-    runTransaction(
-        transaction -> {
-          transaction
-              .createGuard(connectors)
-              .withStatements(allowsReplay, areRowsMoved)
-              .checkSubmission(request);
-          transaction.commitChange(
-              ChangeJobRequest.newBuilder()
-                  .setSubmitJob(request)
-                  .setAdoption(ReplayGuard.createAdoption(allowsReplay, areRowsMoved)));
-          return "Submitted " + summary;
-        });
+    changeCluster(
+        admin ->
+            createJobAdmin(admin).submitJob(request, new Statements(allowsReplay, areRowsMoved)),
+        "Submitted " + summary);
     printDiskWarning();
   }
 
@@ -98,10 +90,9 @@ public final class JobCommand extends AdminCommand {
           Duration timeout,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
-    JobUpdater updater =
-        new JobUpdater(loadConnectors(), YamlValue.readFile(file), dryRun, allowsReplay);
     try (AdminClient admin = createAdminClient(timeout)) {
-      updater.updateJob(admin, this::printLine);
+      new JobAdmin(admin, Plugins.loadConnectors(), this::printLine)
+          .updateJob(file, dryRun, allowsReplay);
     }
     if (!dryRun) {
       printDiskWarning();
@@ -201,15 +192,9 @@ public final class JobCommand extends AdminCommand {
               arity = "1..*",
               description = "For Kafka, TOPIC:PARTITION:OFFSET or TOPIC:PARTITION:FIRST-LAST.")
           List<String> records) {
-    ConnectorRegistry connectors = loadConnectors();
-    runTransaction(
-        transaction -> {
-          transaction.commitChange(
-              ChangeJobRequest.newBuilder()
-                  .setUpdateJob(transaction.getJob(jobName).createSkipUpdate(connectors, records)));
-          return "Job %s skips rejected records at %s."
-              .formatted(jobName, String.join(", ", records));
-        });
+    changeCluster(
+        admin -> createJobAdmin(admin).skipRecords(jobName, records),
+        "Job %s skips rejected records at %s.".formatted(jobName, String.join(", ", records)));
   }
 
   @Command(name = "list", description = "List the jobs.")
@@ -313,10 +298,7 @@ public final class JobCommand extends AdminCommand {
             .setType(parseOption("TYPE", typeName, ColumnType::parse).toString())
             .build();
     changeCluster(
-        admin -> {
-          ColumnCheck.checkColumn(loadConnectors(), admin.getDetailedJobStatus(jobName), column);
-          admin.updateJob(createUpdate(jobName).setAddedColumn(column).build());
-        },
+        admin -> createJobAdmin(admin).addColumn(jobName, column),
         "Job %s has the column %s.".formatted(jobName, columnName));
   }
 
@@ -342,20 +324,9 @@ public final class JobCommand extends AdminCommand {
                   .setDiscardUndelivered(discard)
                   .setDiscardRetained(discardsRetained)
                   .build();
-          Runnable drop = () -> admin.dropJob(request, createRetentionWait(timeout));
-          if (discard) {
-            new EndedSinks(admin, loadConnectors(), jobName, this::printNotice)
-                .discardSinks(_ -> true, drop, abandonsTarget);
-          } else {
-            PendingOutput.dropAfterWriting(admin, jobName, drop);
-          }
+          createJobAdmin(admin).dropJob(request, createRetentionWait(timeout), abandonsTarget);
         },
         "Dropped job " + jobName + ".");
-  }
-
-  /** Prints the confirmation that {@code body} returns. */
-  private void runTransaction(Function<CatalogTransaction, String> body) {
-    printLine(queryCluster(admin -> CatalogTransaction.runTransaction(admin, body)));
   }
 
   /** The change has been applied, so a failure here does not fail the command. */

@@ -1,12 +1,12 @@
 package io.epochlog.cli.admin;
 
-import static io.epochlog.cli.common.Formats.formatCount;
-import static io.epochlog.cli.common.Formats.formatSingleLine;
+import static io.epochlog.jobs.common.Formats.formatCount;
+import static io.epochlog.jobs.common.Formats.formatSingleLine;
 import static java.util.stream.Collectors.joining;
 
 import io.epochlog.cli.admin.StatusWaiter.Progress;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.core.text.Suggestions;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.JobStatuses;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import java.util.List;
@@ -41,7 +41,7 @@ final class JobProgress {
 
   /** The goal: one sink has committed every row up to and including {@code epoch}. */
   static Progress measureDelivery(JobStatus job, String sinkName, long epoch) {
-    SinkStatus sink = selectSink(job, sinkName);
+    SinkStatus sink = JobStatuses.selectSink(job, sinkName);
     return new Progress(
         (sink.getTruncatedEpoch() >= epoch && !sink.getUnverified())
             || job.getState().equals("finished"),
@@ -53,7 +53,7 @@ final class JobProgress {
    * The goal: every reader of a sink has resumed from its target's progress, unless it is paused.
    */
   static Progress measureRewind(JobStatus job, String sinkName) {
-    SinkStatus sink = selectSink(job, sinkName);
+    SinkStatus sink = JobStatuses.selectSink(job, sinkName);
     if (!sink.getUnverified()) {
       return new Progress(
           true,
@@ -70,7 +70,7 @@ final class JobProgress {
 
   /** The goal: no reader of a paused sink has its target open. */
   static Progress measurePause(JobStatus job, String sinkName) {
-    SinkStatus sink = selectSink(job, sinkName);
+    SinkStatus sink = JobStatuses.selectSink(job, sinkName);
     if (sink.getPausePending()) {
       return new Progress(
           false,
@@ -102,14 +102,6 @@ final class JobProgress {
       throw new CommandException("another command has resumed job " + job.getName());
     }
     return new Progress(true, "Paused job " + job.getName() + ".", Optional.empty());
-  }
-
-  static SinkStatus selectSink(JobStatus job, String sinkName) {
-    List<String> sinkNames = job.getSinksList().stream().map(SinkStatus::getName).toList();
-    if (!sinkNames.contains(sinkName)) {
-      throw new CommandException(Suggestions.describeUnknown("sink", sinkName, sinkNames));
-    }
-    return job.getSinks(sinkNames.indexOf(sinkName));
   }
 
   private static Optional<String> findStoppingError(SinkStatus sink) {

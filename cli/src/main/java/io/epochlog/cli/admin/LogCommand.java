@@ -1,11 +1,10 @@
 package io.epochlog.cli.admin;
 
-import static io.epochlog.cli.common.Formats.formatBytes;
-import static io.epochlog.cli.common.Formats.formatCount;
+import static io.epochlog.jobs.common.Formats.formatBytes;
+import static io.epochlog.jobs.common.Formats.formatCount;
 
 import com.google.common.collect.Range;
 import io.epochlog.cli.common.ClientCommand;
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.admin.ReclamationCheck;
 import io.epochlog.client.admin.ReplicaChecker;
@@ -13,6 +12,7 @@ import io.epochlog.client.admin.RowInspector;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobStatus;

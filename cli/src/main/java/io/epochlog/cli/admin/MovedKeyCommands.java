@@ -1,8 +1,5 @@
 package io.epochlog.cli.admin;
 
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.jobfile.SinkTargets;
-import io.epochlog.cli.jobfile.StoredJob;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
@@ -11,6 +8,11 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.LogId;
+import io.epochlog.jobs.CatalogTransaction;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.JobStatuses;
+import io.epochlog.jobs.jobfile.SinkTargets;
+import io.epochlog.jobs.jobfile.StoredJob;
 import io.epochlog.rpc.proto.JobStatus;
 import java.util.function.Consumer;
 
@@ -23,7 +25,7 @@ record MovedKeyCommands(JobStatus job, String sinkName, KeyOrderCheckingSink sin
       throw new CommandException(FeatureLevel.V0_4.describeRequirement("the check of key order"));
     }
     JobStatus job = admin.getJobStatus(jobName);
-    String name = JobProgress.selectSink(job, sinkName).getName();
+    String name = JobStatuses.selectSink(job, sinkName).getName();
     StoredJob stored = CatalogTransaction.runTransaction(admin, catalog -> catalog.getJob(jobName));
     Sink sink =
         stored

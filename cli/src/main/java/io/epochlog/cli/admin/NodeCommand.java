@@ -1,11 +1,11 @@
 package io.epochlog.cli.admin;
 
 import io.epochlog.cli.admin.StatusWaiter.Progress;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.status.StatusText;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.coordinator.state.blob.BlobTable;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import java.time.Duration;

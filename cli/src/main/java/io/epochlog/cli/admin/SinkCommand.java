@@ -1,10 +1,18 @@
 package io.epochlog.cli.admin;
 
 import com.google.common.base.Strings;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Limits;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.consumer.LogReader;
+import io.epochlog.jobs.EndedSinks;
+import io.epochlog.jobs.JobAdmin;
+import io.epochlog.jobs.JobAdmin.Statements;
+import io.epochlog.jobs.ReplayGuard;
+import io.epochlog.jobs.ShardLayout;
+import io.epochlog.jobs.SinkStarts;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.JobStatuses;
+import io.epochlog.jobs.common.Limits;
+import io.epochlog.jobs.common.Plugins;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -115,8 +123,6 @@ public final class SinkCommand extends AdminCommand {
           Duration timeout,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
-    SinkChanger changer =
-        new SinkChanger(loadConnectors(), jobName, file, allowsReplay, this::printLine);
     if (position != null && replacedName != null) {
       throw new CommandException("pass either --from or --replace");
     }
@@ -138,7 +144,15 @@ public final class SinkCommand extends AdminCommand {
     try {
       printLine(
           "Added sink "
-              + queryCluster(admin -> changer.addSink(admin, start, areRowsMoved, wait))
+              + queryCluster(
+                  admin ->
+                      new JobAdmin(admin, Plugins.loadConnectors(), this::printLine)
+                          .addSink(
+                              jobName,
+                              file,
+                              start,
+                              new Statements(allowsReplay, areRowsMoved),
+                              wait))
               + ".");
     } catch (RpcException e) {
       throw e.getCode() == ErrorCode.RETENTION_PENDING
@@ -159,9 +173,13 @@ public final class SinkCommand extends AdminCommand {
           Path file,
       @Option(names = ReplayGuard.OPTION, description = ReplayGuard.DESCRIPTION)
           boolean allowsReplay) {
-    SinkChanger changer =
-        new SinkChanger(loadConnectors(), jobName, file, allowsReplay, this::printLine);
-    printLine("Updated sink " + queryCluster(changer::updateSink) + ".");
+    printLine(
+        "Updated sink "
+            + queryCluster(
+                admin ->
+                    new JobAdmin(admin, Plugins.loadConnectors(), this::printLine)
+                        .updateSink(jobName, file, allowsReplay))
+            + ".");
   }
 
   @Command(
@@ -194,7 +212,7 @@ public final class SinkCommand extends AdminCommand {
               .setJobName(jobName)
               .setSinkName(sinkName)
               .setRewindNumber(
-                  JobProgress.selectSink(admin.getJobStatus(jobName), sinkName).getRewindCount()
+                  JobStatuses.selectSink(admin.getJobStatus(jobName), sinkName).getRewindCount()
                       + 1)
               .setAcceptGap(acceptGap)
               .setTrustTarget(trustTarget)
@@ -265,15 +283,8 @@ public final class SinkCommand extends AdminCommand {
             .setDiscardRetained(discardsRetained)
             .build();
     removeFromCluster(
-        admin -> {
-          EndedSinks sinks = new EndedSinks(admin, loadConnectors(), jobName, this::printNotice);
-          Runnable removal = () -> admin.removeSink(request, createRetentionWait(timeout));
-          if (discard) {
-            sinks.discardSinks(sinkName::equals, removal, abandonsTarget);
-          } else {
-            sinks.removeSinks(sinkName::equals, removal);
-          }
-        },
+        admin ->
+            createJobAdmin(admin).removeSink(request, createRetentionWait(timeout), abandonsTarget),
         "Removed sink " + sinkName + ".");
   }
 
@@ -283,8 +294,7 @@ public final class SinkCommand extends AdminCommand {
           "Make the targets of a job's removed sinks, or of a dropped job, refuse their commits.")
   void fenceSinks(@Parameters(paramLabel = "JOB") String jobName) {
     changeCluster(
-        admin ->
-            new EndedSinks(admin, loadConnectors(), jobName, this::printNotice).fenceEndedSinks(),
+        admin -> createJobAdmin(admin).fenceEndedSinks(jobName),
         "Fenced the ended sinks of job " + jobName + ".");
   }
 
@@ -325,7 +335,7 @@ public final class SinkCommand extends AdminCommand {
             .setKeyTableChoiceCount(hasChoice ? 1 : 0)
             .setKeyTable(Strings.nullToEmpty(keyTable));
     changeCluster(
-        admin -> SinkChanger.adoptTable(admin, jobName, sinkName, adoption.build()),
+        admin -> createJobAdmin(admin).adoptTable(jobName, sinkName, adoption.build()),
         "Sink %s claims its table again.".formatted(sinkName));
   }
 

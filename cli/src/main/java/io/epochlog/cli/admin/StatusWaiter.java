@@ -1,8 +1,8 @@
 package io.epochlog.cli.admin;
 
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Polling;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.time.Duration;

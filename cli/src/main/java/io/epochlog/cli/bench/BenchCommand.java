@@ -3,8 +3,6 @@ package io.epochlog.cli.bench;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.common.BaseCommand;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.verify.FeatureTable;
 import io.epochlog.cli.verify.PartitionTokens;
 import io.epochlog.cli.verify.TemporaryCluster;
@@ -13,6 +11,8 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.connector.generator.RowShape;
 import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.tls.Role;
@@ -223,7 +223,7 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       BenchJob job = draft.withSource(load.createSource(startMillis, getSplitCount()));
       writeJobFile(jobFile, job, startMillis);
       if (launcher == null) {
-        admin.submitJob(parseJobFile(jobFile));
+        admin.submitUncheckedJob(parseJobFile(jobFile));
       } else {
         runLauncher(List.of("job", "submit", jobFile, "--config", cluster.getClientConfigFile()));
       }

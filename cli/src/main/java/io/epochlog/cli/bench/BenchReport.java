@@ -1,7 +1,7 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.TextTable;
+import io.epochlog.jobs.common.Formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

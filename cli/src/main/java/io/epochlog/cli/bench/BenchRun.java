@@ -2,10 +2,10 @@ package io.epochlog.cli.bench;
 
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.Formats;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.DigestChecker;
 import io.epochlog.cli.verify.FeatureTable;
@@ -10,6 +9,7 @@ import io.epochlog.cli.verify.TableChecker;
 import io.epochlog.connector.generator.RowGenerator;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.testing.PostgresServer;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;

@@ -3,12 +3,12 @@ package io.epochlog.cli.bench;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.InputRows;
 import io.epochlog.connector.generator.OfferSchedule;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Polling;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

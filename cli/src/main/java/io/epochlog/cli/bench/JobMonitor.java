@@ -1,11 +1,11 @@
 package io.epochlog.cli.bench;
 
 import com.google.common.primitives.Longs;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.InputRows;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import java.time.Duration;

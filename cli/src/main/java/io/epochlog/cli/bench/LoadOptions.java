@@ -1,12 +1,12 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.connector.generator.KeyDistribution;
 import io.epochlog.connector.generator.RowShape;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.text.Quantities;
+import io.epochlog.jobs.common.CommandException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;

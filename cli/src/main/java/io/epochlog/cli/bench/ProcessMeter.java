@@ -1,6 +1,6 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

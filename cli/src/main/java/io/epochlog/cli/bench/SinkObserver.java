@@ -1,7 +1,7 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.InputRows;
+import io.epochlog.jobs.common.CommandException;
 import java.sql.SQLException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;

@@ -1,7 +1,7 @@
 package io.epochlog.cli.bench;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package io.epochlog.cli.cluster;
 
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.config.ConfigException;
 import io.epochlog.rpc.config.TlsFiles;
 import io.epochlog.rpc.tls.CertificateAuthority;

@@ -2,9 +2,9 @@ package io.epochlog.cli.cluster;
 
 import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
-import io.epochlog.cli.common.YamlValue;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.tls.Role;
 import java.nio.file.Path;

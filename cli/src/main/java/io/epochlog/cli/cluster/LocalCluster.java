@@ -1,10 +1,10 @@
 package io.epochlog.cli.cluster;
 
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.core.storage.DurableFiles;
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.LocalPorts;

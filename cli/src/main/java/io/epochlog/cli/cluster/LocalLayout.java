@@ -1,8 +1,8 @@
 package io.epochlog.cli.cluster;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DurableFiles;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package io.epochlog.cli.cluster;
 
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
 import java.lang.invoke.MethodHandles;

@@ -1,5 +1,6 @@
 package io.epochlog.cli.common;
 
+import io.epochlog.jobs.common.CommandException;
 import java.io.Console;
 import java.io.PrintWriter;
 import java.nio.file.Path;

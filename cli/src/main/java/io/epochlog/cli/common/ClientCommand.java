@@ -2,6 +2,7 @@ package io.epochlog.cli.common;
 
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.consumer.ReaderConfig;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.config.ClusterConfig;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package io.epochlog.cli.common;
 
 import com.google.common.base.Strings;
+import io.epochlog.jobs.common.Formats;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,8 +1,8 @@
 package io.epochlog.cli.dashboard;
 
-import io.epochlog.cli.common.ErrorMessages;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.ErrorMessages;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import java.util.HashMap;

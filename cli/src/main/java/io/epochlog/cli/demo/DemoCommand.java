@@ -6,9 +6,6 @@ import io.epochlog.cli.bench.Latencies;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.common.BaseCommand;
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.common.TextTable;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.GeneratorJob;
@@ -17,6 +14,9 @@ import io.epochlog.cli.verify.TableChecker;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.connector.sql.ProgressStore;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -98,7 +98,7 @@ public final class DemoCommand extends BaseCommand implements Callable<Integer> 
   private TextTable runJob(
       LocalCluster cluster, AdminClient admin, GeneratorJob job, SinkDatabase database)
       throws SQLException {
-    admin.submitJob(job.request());
+    admin.submitUncheckedJob(job.request());
     startNanos = System.nanoTime();
     printLine(
         "%d actors write %s card events a second for %d s. The sink is a SQLite table.\n"

@@ -1,8 +1,8 @@
 package io.epochlog.cli.demo;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.cli.common.TextTable;
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.jobs.common.CommandException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

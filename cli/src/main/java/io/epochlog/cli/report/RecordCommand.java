@@ -1,10 +1,10 @@
 package io.epochlog.cli.report;
 
 import io.epochlog.cli.common.ClientCommand;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.status.StatusJson;
 import io.epochlog.cli.verify.GeneratorJob;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ClusterEvent;

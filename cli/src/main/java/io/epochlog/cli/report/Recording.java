@@ -1,7 +1,7 @@
 package io.epochlog.cli.report;
 
 import io.epochlog.cli.bench.CheckpointHistory;
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import java.io.IOException;
 import java.io.Reader;

@@ -1,7 +1,7 @@
 package io.epochlog.cli.report;
 
 import io.epochlog.cli.common.BaseCommand;
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

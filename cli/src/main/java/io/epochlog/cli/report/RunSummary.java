@@ -5,7 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochlog.cli.bench.CheckpointHistory;
 import io.epochlog.cli.bench.Latencies;
-import io.epochlog.cli.common.CommandException;
+import io.epochlog.jobs.common.CommandException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

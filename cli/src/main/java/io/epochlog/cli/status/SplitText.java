@@ -1,7 +1,7 @@
 package io.epochlog.cli.status;
 
-import io.epochlog.cli.common.Formats;
 import io.epochlog.cli.common.TextTable;
+import io.epochlog.jobs.common.Formats;
 import io.epochlog.rpc.proto.SplitStatus;
 import java.util.Comparator;
 import java.util.List;

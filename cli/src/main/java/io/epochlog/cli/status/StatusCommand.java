@@ -1,9 +1,9 @@
 package io.epochlog.cli.status;
 
 import io.epochlog.cli.common.ClientCommand;
-import io.epochlog.cli.common.Formats;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetStatusResponse;

@@ -1,10 +1,10 @@
 package io.epochlog.cli.status;
 
-import static io.epochlog.cli.common.Formats.formatBytes;
-import static io.epochlog.cli.common.Formats.formatCount;
-import static io.epochlog.cli.common.Formats.formatDuration;
-import static io.epochlog.cli.common.Formats.formatSingleLine;
-import static io.epochlog.cli.common.Formats.formatTime;
+import static io.epochlog.jobs.common.Formats.formatBytes;
+import static io.epochlog.jobs.common.Formats.formatCount;
+import static io.epochlog.jobs.common.Formats.formatDuration;
+import static io.epochlog.jobs.common.Formats.formatSingleLine;
+import static io.epochlog.jobs.common.Formats.formatTime;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;

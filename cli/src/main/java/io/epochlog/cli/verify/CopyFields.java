@@ -1,8 +1,8 @@
 package io.epochlog.cli.verify;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
+import io.epochlog.jobs.common.CommandException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -1,10 +1,10 @@
 package io.epochlog.cli.verify;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
+import io.epochlog.jobs.common.CommandException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

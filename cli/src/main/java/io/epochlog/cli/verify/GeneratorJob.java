@@ -1,12 +1,12 @@
 package io.epochlog.cli.verify;
 
-import io.epochlog.cli.common.CommandException;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.generator.GeneratorSource;
 import io.epochlog.connector.generator.GeneratorSourceFactory;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;

@@ -1,8 +1,8 @@
 package io.epochlog.cli.verify;
 
-import io.epochlog.cli.common.CommandException;
 import io.epochlog.connector.postgres.PostgresConnections;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.jobs.common.CommandException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -29,7 +29,6 @@ import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.LocateRowsRequest;
-import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.RaiseFeatureLevelRequest;
 import io.epochlog.rpc.proto.RemoveNodeRequest;
@@ -37,7 +36,6 @@ import io.epochlog.rpc.proto.RemoveSinkRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RewindSinkRequest;
-import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -156,8 +154,11 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  /** Creates a job. It returns once the job is replicated, before its first checkpoint. */
-  public void submitJob(SubmitJobRequest request) {
+  /**
+   * Creates a job without the safety rules of {@code JobAdmin}, so it may replay rows into a table.
+   * It is for tests and benchmarks.
+   */
+  public void submitUncheckedJob(SubmitJobRequest request) {
     sendCommand(Request.newBuilder().setSubmitJob(request));
   }
 
@@ -215,14 +216,6 @@ public final class AdminClient implements AutoCloseable {
     } else {
       sendCommand(Request.newBuilder().setUpdateSink(request));
     }
-  }
-
-  /** Adds a sink, which starts at the oldest truncation points of the job's other sinks. */
-  public void addSink(String jobName, NewSink sink) {
-    changeJob(
-        ChangeJobRequest.newBuilder()
-            .setAddSink(SinkAddition.newBuilder().setJobName(jobName).setSink(sink))
-            .build());
   }
 
   /** Lets a sink continue from the progress in its target. */

@@ -22,6 +22,7 @@ import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.rpc.AssignmentPager;
+import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -185,7 +186,7 @@ final class JobController implements DiskController.Job {
     return lastShorteningActiveNanos.isEmpty()
             || term.hasElapsed(lastShorteningActiveNanos.getAsLong(), Retention.DEFAULT_DURATION)
         ? Optional.empty()
-        : Optional.of(lastShortage.describeShortening(Retention.getDuration(log.getSpec())));
+        : Optional.of(lastShortage.describeShortening(JobRetention.getDuration(log.getSpec())));
   }
 
   private void recordShortening(Shortage shortage) {

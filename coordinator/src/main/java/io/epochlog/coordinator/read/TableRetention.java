@@ -1,7 +1,7 @@
 package io.epochlog.coordinator.read;
 
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.sink.Retention;
+import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import java.time.Duration;
 import java.util.Collection;
@@ -28,7 +28,7 @@ final class TableRetention {
                 log.getSinks().stream()
                     .filter(sink -> sink.getSpec().getCoordinated())
                     .anyMatch(sink -> identifyTable(sink.getSpec().getConnector()).equals(table)))
-        .map(log -> Retention.getDuration(log.getSpec()))
+        .map(log -> JobRetention.getDuration(log.getSpec()))
         .max(Comparator.naturalOrder())
         .orElse(Duration.ZERO);
   }

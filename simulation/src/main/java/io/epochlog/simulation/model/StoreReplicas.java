@@ -1,9 +1,9 @@
 package io.epochlog.simulation.model;
 
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -320,7 +320,7 @@ public final class StoreReplicas {
   }
 
   private long getRetentionNanos() {
-    return Retention.getDuration(sink.getJob().getLog().getSpec()).toNanos();
+    return JobRetention.getDuration(sink.getJob().getLog().getSpec()).toNanos();
   }
 
   private @Nullable SinkState findState() {

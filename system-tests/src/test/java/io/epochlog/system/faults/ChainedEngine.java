@@ -3,7 +3,6 @@ package io.epochlog.system.faults;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
@@ -13,6 +12,7 @@ import io.epochlog.client.embedded.VnodeMapper;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.JobStatus;

@@ -3,10 +3,10 @@ package io.epochlog.system.faults;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.net.HostAndPort;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;

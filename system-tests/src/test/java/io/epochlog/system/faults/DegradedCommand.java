@@ -2,8 +2,8 @@ package io.epochlog.system.faults;
 
 import com.google.common.base.Ascii;
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.report.HealthPeriod;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Path;

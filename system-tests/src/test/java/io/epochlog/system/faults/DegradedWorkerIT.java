@@ -3,8 +3,8 @@ package io.epochlog.system.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.report.HealthPeriod;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.tls.Role;
 import io.epochlog.system.TestCluster;
 import java.time.Duration;

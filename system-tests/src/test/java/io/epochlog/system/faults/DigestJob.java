@@ -49,7 +49,7 @@ record DigestJob(JobControl control, GeneratorJob job, SinkDatabase database) {
                         database.urls(),
                         "table",
                         TABLE_NAME))));
-    admin.submitJob(job.request());
+    admin.submitUncheckedJob(job.request());
     return new DigestJob(new JobControl(admin, NAME), job, database);
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;

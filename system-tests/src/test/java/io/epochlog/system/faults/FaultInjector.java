@@ -2,10 +2,10 @@ package io.epochlog.system.faults;
 
 import com.google.common.collect.ImmutableList;
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;

@@ -3,7 +3,7 @@ package io.epochlog.system.faults;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.primitives.Ints;
-import io.epochlog.cli.common.Polling;
+import io.epochlog.jobs.common.Polling;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

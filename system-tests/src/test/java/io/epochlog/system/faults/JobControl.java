@@ -1,7 +1,7 @@
 package io.epochlog.system.faults;
 
-import io.epochlog.cli.common.Polling;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;

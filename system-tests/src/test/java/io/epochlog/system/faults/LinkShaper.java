@@ -1,6 +1,6 @@
 package io.epochlog.system.faults;
 
-import io.epochlog.cli.common.Polling;
+import io.epochlog.jobs.common.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;

@@ -5,10 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.epochlog.cli.common.Polling;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.jobs.common.Polling;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.BlobLocation;
@@ -115,7 +115,7 @@ final class RecordedJob implements AutoCloseable {
                 source.formatJobFields(),
                 Lists.transform(histories, SinkHistory::formatJobEntry));
     Path jobFile = Files.writeString(directory.resolve("job.yaml"), jobText);
-    admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(jobFile));
+    admin.submitUncheckedJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(jobFile));
     recording = recorder.submit(this::recordUntilShutdown);
     source.startInput();
     control.waitForJob(

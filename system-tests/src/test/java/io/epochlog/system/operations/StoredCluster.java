@@ -4,13 +4,13 @@ import com.google.common.io.MoreFiles;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.common.Polling;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.coordinator.CoordinatorNode;
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.term.CoordinatorOptions;
+import io.epochlog.jobs.common.Polling;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -144,7 +144,7 @@ public final class StoredCluster {
         new JobFileParser(ConnectorRegistry.load()).parseJobFile(jobFile).toBuilder();
     request.getJobBuilder().getSourceBuilder().getConnectorBuilder().setBaseDirectory(".");
     request.getSinksBuilder(0).getSpecBuilder().getConnectorBuilder().setBaseDirectory(".");
-    admin.submitJob(request.build());
+    admin.submitUncheckedJob(request.build());
   }
 
   /** Copies the durable files of a cluster, except Ratis's lock, which names the host. */

@@ -3,7 +3,6 @@ package io.epochlog.system.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.epochlog.cli.query.QueryPlanner;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -13,6 +12,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.jobs.query.QueryPlanner;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.system.query.QueryOracle.LogRow;
 import io.epochlog.testing.PostgresServer;

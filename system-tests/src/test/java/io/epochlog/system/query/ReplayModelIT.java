@@ -133,7 +133,7 @@ class ReplayModelIT {
   }
 
   private static String formatSink(int index) {
-    return "{name: sink%1$d, type: sqlite, path: %1$d.db, table: events, mode: append}"
+    return "{name: sink%1$d, type: sqlite, path: %1$d.db, table: events, query: SELECT card FROM log}"
         .formatted(index);
   }
 }

@@ -1,10 +1,10 @@
 package io.epochlog.benchmarks.peers;
 
-import io.epochlog.cli.common.Polling;
 import io.epochlog.cli.verify.InputRows;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType.Kind;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.config.LocalPorts;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -5,8 +5,6 @@ import io.epochlog.cli.Main;
 import io.epochlog.cli.bench.EventTopic;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
-import io.epochlog.cli.common.Polling;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.DigestChecker;
 import io.epochlog.cli.verify.InputRows;
@@ -27,6 +25,8 @@ import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.jobs.common.Polling;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -102,7 +102,7 @@ final class LogWriterCommand extends RowApiCommand {
             List.of(sink));
     Path file =
         Files.writeString(directory.resolve("job.yaml"), new YAMLMapper().writeValueAsString(job));
-    admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
+    admin.submitUncheckedJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
   }
 
   @Override

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.cluster.LocalNode;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
@@ -15,6 +14,7 @@ import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.tls.Role;
@@ -184,7 +184,7 @@ final class LogFixture implements AutoCloseable {
   }
 
   void submitJobFile(Path file) throws IOException {
-    admin.submitJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
+    admin.submitUncheckedJob(new JobFileParser(ConnectorRegistry.load()).parseJobFile(file));
   }
 
   String getNextJobName() {

@@ -4,12 +4,12 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochlog.cli.cluster.LocalCluster;
 import io.epochlog.cli.cluster.LocalClusterOptions;
-import io.epochlog.cli.common.Polling;
-import io.epochlog.cli.jobfile.JobFileParser;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBuilder;
+import io.epochlog.jobs.common.Polling;
+import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -195,7 +195,7 @@ public final class StoredFlinkJob {
     request
         .getSinksBuilderList()
         .forEach(sink -> sink.getSpecBuilder().getConnectorBuilder().setBaseDirectory("."));
-    admin.submitJob(request.build());
+    admin.submitUncheckedJob(request.build());
   }
 
   private static final class ChangeMapper implements RowMapper<Long> {

@@ -10,6 +10,7 @@ import io.epochlog.coordinator.proto.RetentionSnapshot;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.StateMachineOnly;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
@@ -37,7 +38,7 @@ import java.util.stream.IntStream;
  */
 public final class Retention {
   /** The retention of a job that sets none. */
-  public static final Duration DEFAULT_DURATION = Duration.ofSeconds(60);
+  public static final Duration DEFAULT_DURATION = JobRetention.DEFAULT_DURATION;
 
   private static final int SNAPSHOTS_PER_DEFAULT_DURATION = 4;
   private static final int SNAPSHOTS_PER_LONGER_DURATION = 8;
@@ -70,19 +71,14 @@ public final class Retention {
     releasableTimeMillis = stored.getReleasableTimeMs();
   }
 
-  /** Returns the retention of {@code job}. */
-  public static Duration getDuration(JobSpec job) {
-    return job.hasRetentionMs() ? Duration.ofMillis(job.getRetentionMs()) : DEFAULT_DURATION;
-  }
-
   /** Returns the part of the retention of {@code job} that short disks never release. */
   public static Duration getGuaranteedDuration(JobSpec job) {
-    return Comparators.min(getDuration(job), DEFAULT_DURATION);
+    return Comparators.min(JobRetention.getDuration(job), DEFAULT_DURATION);
   }
 
   /** Returns whether the retention of {@code job} has a part that yields to a shortage. */
   public static boolean exceedsDefault(JobSpec job) {
-    return getDuration(job).compareTo(DEFAULT_DURATION) > 0;
+    return JobRetention.getDuration(job).compareTo(DEFAULT_DURATION) > 0;
   }
 
   RetentionRecord toRecord() {
@@ -189,7 +185,7 @@ public final class Retention {
       snapshots.add(encodeSnapshot(timeMillis, committed));
     }
 
-    long retentionMillis = getDuration(job).toMillis();
+    long retentionMillis = JobRetention.getDuration(job).toMillis();
     long guaranteedMillis = getGuaranteedDuration(job).toMillis();
     BitSet healthy = new BitSet();
     command.getHealthyVnodesList().forEach(range -> healthy.set(range.getStart(), range.getEnd()));

@@ -5,6 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.StateMachineOnly;
+import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.proto.ErrorCode;
 import java.time.Duration;
 
@@ -43,7 +44,7 @@ public final class SinkRemoval {
   public static void checkRetained(
       LogState log, SinkState sink, long epoch, boolean discardsRetained) {
     checkTargetReached(log, sink);
-    Duration retention = Retention.getDuration(log.getSpec());
+    Duration retention = JobRetention.getDuration(log.getSpec());
     Duration guaranteed = Retention.getGuaranteedDuration(log.getSpec());
     require(
         discardsRetained

@@ -15,6 +15,7 @@ import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
@@ -346,7 +347,8 @@ public final class SinkState {
             log);
       }
     }
-    boolean retainRows = command.getRetainRows() && !Retention.getDuration(log.getSpec()).isZero();
+    boolean retainRows =
+        command.getRetainRows() && !JobRetention.getDuration(log.getSpec()).isZero();
     for (int i = 0; i < size; i++) {
       if (points.getEpochs(i) > committed.getEpoch(start + i)) {
         committed.setPosition(

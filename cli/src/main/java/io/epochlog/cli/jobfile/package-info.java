@@ -1,5 +1,0 @@
-/** Parses and validates job files. Every error names the file, the line and the field. */
-@NullMarked
-package io.epochlog.cli.jobfile;
-
-import org.jspecify.annotations.NullMarked;

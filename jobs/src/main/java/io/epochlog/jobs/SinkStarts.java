@@ -1,0 +1,115 @@
+package io.epochlog.jobs;
+
+import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.admin.EpochPoints;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.SinkAddition;
+import io.epochlog.rpc.proto.SinkStart;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** Resolves the position at which a new sink of {@code jobName} starts. */
+public record SinkStarts(
+    Supplier<AdminClient> inspectorFactory, Supplier<FeatureLevel> featureLevel, String jobName) {
+  private static final String SINK_PREFIX = "sink:";
+  private static final String EPOCH_PREFIX = "epoch:";
+
+  /** Takes a value of {@code sink add --from}, or throws {@link IllegalArgumentException}. */
+  public SinkAddition.Builder resolveStart(String text) {
+    SinkAddition.Builder addition = SinkAddition.newBuilder();
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "backlog" -> addition.setStart(SinkStart.START_AT_BACKLOG);
+      case "retained" -> addition.setStart(SinkStart.START_AT_RETAINED);
+      case "latest" -> addition.setStart(SinkStart.START_AT_LATEST);
+      case String position when position.startsWith(SINK_PREFIX) ->
+          addition
+              .setStart(SinkStart.START_AT_SINK)
+              .setOtherSinkName(text.substring(SINK_PREFIX.length()));
+      case String position when position.matches(EPOCH_PREFIX + "[1-9]\\d{0,17}") ->
+          resolveEpoch(_ -> Long.parseLong(position.substring(EPOCH_PREFIX.length())));
+      default -> {
+        Instant time = parseTime(text);
+        yield resolveEpoch(inspector -> findEpoch(inspector, time));
+      }
+    };
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "expected backlog, retained, latest, sink:NAME, epoch:N or a time with its offset, such as 2027-01-09T14:00Z, but got \"%s\""
+              .formatted(text),
+          e);
+    }
+  }
+
+  /** Returns the first epoch whose checkpoint has completed at or after {@code time}. */
+  private long findEpoch(AdminClient inspector, Instant time) {
+    if (time.isAfter(Instant.now())) {
+      throw new CommandException("the time %s is in the future".formatted(time));
+    }
+    JobStatus job = inspector.getJobStatus(jobName);
+    List<CheckpointRecord> history = inspector.getHistory(jobName, 0);
+    List<CheckpointRecord> earlier =
+        history.stream().takeWhile(record -> getTime(record).isBefore(time)).toList();
+    if (!earlier.isEmpty()) {
+      return earlier.getLast().getEpoch() + 1;
+    }
+    long rowCount =
+        history.stream()
+            .filter(record -> record.getEpoch() <= job.getCommittedEpoch())
+            .mapToLong(CheckpointRecord::getRowCount)
+            .sum();
+    if (rowCount < job.getSavedRows()) {
+      throw new CommandException(
+          "the job's history begins at %s; choose a later time, epoch:N or retained"
+              .formatted(getTime(history.getFirst())));
+    }
+    return 1;
+  }
+
+  private static Instant getTime(CheckpointRecord record) {
+    return Instant.ofEpochMilli(
+        record.hasCompletedAtMs() ? record.getCompletedAtMs() : record.getDueAtMs());
+  }
+
+  private SinkAddition.Builder resolveEpoch(ToLongFunction<AdminClient> epochFinder) {
+    try (AdminClient inspector = inspectorFactory.get()) {
+      if (!featureLevel.get().isAtLeast(FeatureLevel.V0_4)) {
+        throw new CommandException(
+            FeatureLevel.V0_4.describeRequirement("a start at a time or an epoch"));
+      }
+      long epoch = epochFinder.applyAsLong(inspector);
+      JobStatus job = inspector.getDetailedJobStatus(jobName);
+      long firstEpoch = EpochPoints.findFirstRetainedEpoch(job);
+      if (epoch < firstEpoch || epoch > job.getCommittedEpoch() + 1) {
+        throw new CommandException(
+            "epoch %d is not retained; a sink can start at epochs %d to %d"
+                .formatted(epoch, firstEpoch, job.getCommittedEpoch() + 1));
+      }
+      if (job.getSinksCount() == 0) {
+        throw new CommandException("a job without sinks retains no rows; start at latest");
+      }
+      return SinkAddition.newBuilder()
+          .setStart(SinkStart.START_AT_POINTS)
+          .setLogId(job.getLogId())
+          .setStartPoints(
+              EpochPoints.computePoints(inspector, job, epoch)
+                  .orElseThrow(
+                      () ->
+                          new CommandException(
+                              "the log has released rows while epoch %d was located; repeat the command"
+                                  .formatted(epoch))));
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.epochlog.jobs.jobfile;
+
+import static io.epochlog.client.connector.ConnectorOptions.QUERY_KEY;
+
+import io.epochlog.client.connector.CombiningRule;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.text.Suggestions;
+import io.epochlog.jobs.common.YamlValue;
+import io.epochlog.jobs.query.QueryPlanner;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
+import io.epochlog.rpc.proto.QueryPlan;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+
+/** The keys of a sink entry that define its query. */
+record QueryEntry(YamlValue entry) {
+  private static final String RETRACTIONS_KEY = "retractions";
+  private static final String FILTERED_ROWS_KEY = "filtered_rows";
+
+  /** What becomes of a row that fails WHERE. */
+  private enum FilteredRows {
+    SKIP,
+    DELETE
+  }
+
+  /** Returns the keys that are no options of the connector. */
+  List<String> listKeys() {
+    return entry.findField(QUERY_KEY).isPresent()
+        ? List.of(QUERY_KEY, RETRACTIONS_KEY, FILTERED_ROWS_KEY)
+        : List.of(QUERY_KEY);
+  }
+
+  /** Returns {@code options} with the plan of the entry's query, if it has one. */
+  ConnectorOptions addPlan(ConnectorOptions options, ConnectorRegistry connectors, JobSpec job) {
+    Optional<YamlValue> query = entry.findField(QUERY_KEY);
+    if (query.isEmpty()) {
+      return options;
+    }
+    if (!options.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+      throw query.get().createError(FeatureLevel.V0_4.describeRequirement("a query"));
+    }
+    boolean acceptsRetractions =
+        !job.hasSource()
+            || connectors
+                .getSourceFactory(job.getSource().getConnector().getType())
+                .canRetractWholeRows();
+    QueryPlan.Builder plan =
+        QueryPlanner.planQuery(
+            query.get().getText(), Schemas.fromMessage(job.getSchema()), acceptsRetractions)
+            .toBuilder();
+    Optional<RetractionPolicy> policy =
+        findChoice(
+            RETRACTIONS_KEY,
+            List.of(RetractionPolicy.CHECK, RetractionPolicy.TRUST, RetractionPolicy.IGNORE));
+    if (policy.isPresent() && !plan.hasGrouping()) {
+      throw entry.createFieldError(RETRACTIONS_KEY, "requires a query with GROUP BY");
+    }
+    policy.ifPresent(choice -> plan.getGroupingBuilder().setRetractionPolicy(choice));
+    checkMode(plan.build(), job);
+    return options.withQuery(plan.build());
+  }
+
+  /**
+   * Checks that {@code sink} can apply the plan of {@code options}, and returns their stored form.
+   */
+  ConnectorSpec bindPlan(ConnectorOptions options, Sink sink) {
+    ConnectorSpec.Builder spec = options.toSpec().toBuilder();
+    if (!spec.hasQuery()) {
+      return spec.build();
+    }
+    if (options.isAggregationIgnored()) {
+      throw entry.createFieldError(
+          QUERY_KEY,
+          "GROUP BY is not supported by sink type %s, which cannot merge aggregates; use postgres, sqlite or valkey"
+              .formatted(options.getType()));
+    }
+    if (spec.getQuery().getGrouping().getSpansVnodes() && sink.getShardCount() > 1) {
+      throw entry.createFieldError(
+          QUERY_KEY,
+          "GROUP BY must include the log's key in a sink with %d shards, because each shard would get a part of every group"
+              .formatted(sink.getShardCount()));
+    }
+    spec.getQueryBuilder().setDeletesFilteredKeys(deletesFilteredKeys(spec.getQuery(), sink));
+    return spec.build();
+  }
+
+  private void checkMode(QueryPlan plan, JobSpec job) {
+    Optional<YamlValue> mode = entry.findField("mode");
+    if (mode.isPresent() && plan.hasGrouping()) {
+      throw mode.get().createError("a query with GROUP BY merges its groups; remove the key mode");
+    }
+    if (plan.getKeyCount() < job.getSchema().getKeyCount()
+        && mode.filter(value -> value.getText().matches("(?i)upsert|increment")).isPresent()) {
+      throw entry.createFieldError(
+          QUERY_KEY,
+          "mode %s needs the log's key %s in SELECT"
+              .formatted(mode.get().getText(), job.getSchema().getKeyList()));
+    }
+  }
+
+  private boolean deletesFilteredKeys(QueryPlan plan, Sink sink) {
+    Optional<FilteredRows> choice = findChoice(FILTERED_ROWS_KEY, List.of(FilteredRows.values()));
+    Set<InputRequirement> requirements = sink.getInputRequirements();
+    boolean isUpsert =
+        requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY)
+            || sink.getCombiningRule().filter(CombiningRule.Upsert.class::isInstance).isPresent();
+    boolean addsRows =
+        plan.hasGrouping()
+            || requirements.contains(InputRequirement.COMPLETE_HISTORY)
+            || sink.getCombiningRule().isPresent();
+    if (isUpsert || addsRows) {
+      FilteredRows expected = isUpsert ? FilteredRows.DELETE : FilteredRows.SKIP;
+      if (choice.orElse(expected) != expected) {
+        throw entry.createFieldError(
+            FILTERED_ROWS_KEY, "this sink supports only " + formatChoice(expected));
+      }
+      return isUpsert;
+    }
+    if (choice.isEmpty() && plan.hasFilter() && requirements.contains(InputRequirement.KEY_ORDER)) {
+      throw entry.createFieldError(
+          QUERY_KEY,
+          "the sink does not declare whether it keeps each key's latest row, so WHERE is ambiguous;"
+              + " set filtered_rows: delete if it does, and filtered_rows: skip otherwise");
+    }
+    return choice.equals(Optional.of(FilteredRows.DELETE));
+  }
+
+  private <E extends Enum<E>> Optional<E> findChoice(String key, List<E> choices) {
+    List<String> names = choices.stream().map(QueryEntry::formatChoice).toList();
+    return entry
+        .findField(key)
+        .map(
+            value -> {
+              int index = names.indexOf(value.getText().strip().toLowerCase(Locale.ROOT));
+              if (index < 0) {
+                throw value.createError(
+                    Suggestions.describeUnknown("value", value.getText(), names));
+              }
+              return choices.get(index);
+            });
+  }
+
+  private static String formatChoice(Enum<?> choice) {
+    return choice.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,114 @@
+package io.epochlog.jobs.jobfile;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.CoordinatedSink;
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.KeyOrderCheckingSink;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.consumer.ConsumerSinkFactory;
+import io.epochlog.core.text.Quantities;
+import io.epochlog.jobs.common.YamlValue;
+import io.epochlog.rpc.QueryPlans;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.SinkSpec;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/** One parsed sink of a job file. */
+record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec spec) {
+  private static final Duration COORDINATED_COMMIT_INTERVAL = Duration.ofSeconds(10);
+  private static final List<String> SINK_KEYS =
+      List.of("name", "type", "commit_interval", "rows_per_second");
+
+  static List<SinkEntry> parseSinks(ConnectorRegistry connectors, YamlValue list, JobSpec job) {
+    if (list.getElements().isEmpty()) {
+      throw list.createError("at least one sink is required");
+    }
+    Set<String> sinkNames = new HashSet<>();
+    for (YamlValue entry : list.getElements()) {
+      String name = entry.getField("name").getName();
+      if (!sinkNames.add(name)) {
+        throw entry.createFieldError("name", "duplicate sink name \"" + name + "\"");
+      }
+    }
+    return list.getElements().stream().map(entry -> parseSink(connectors, entry, job)).toList();
+  }
+
+  private static SinkEntry parseSink(ConnectorRegistry connectors, YamlValue entry, JobSpec job) {
+    QueryEntry query = new QueryEntry(entry);
+    List<String> frameworkKeys =
+        Stream.concat(SINK_KEYS.stream(), query.listKeys().stream()).toList();
+    ConnectorSection section =
+        new ConnectorSection(entry, frameworkKeys, connectors.getFeatureLevel());
+    ConnectorOptions options =
+        section.callConnector(() -> query.addPlan(section.getOptions(), connectors, job));
+    Sink sink = section.callConnector(() -> connectors.createSink(options, job));
+    section.rejectUnknownKeys(options, frameworkKeys);
+    if (sink.getShardCount() > job.getVnodeCount()) {
+      throw entry.createError(
+          "the sink has %s shards, but the job has only %s vnodes"
+              .formatted(sink.getShardCount(), job.getVnodeCount()));
+    }
+    boolean isConsumer = options.getType().equalsIgnoreCase(ConsumerSinkFactory.TYPE);
+    for (String key : List.of("commit_interval", "rows_per_second")) {
+      if (isConsumer && entry.findField(key).isPresent()) {
+        throw entry.createFieldError(
+            key, "a consumer's application decides when it reads and commits; remove this key");
+      }
+    }
+    Duration commitInterval =
+        entry
+            .findField("commit_interval")
+            .map(value -> value.parseText(Quantities::parseDuration))
+            .orElse(sink instanceof CoordinatedSink ? COORDINATED_COMMIT_INTERVAL : Duration.ZERO);
+    SinkSpec.Builder spec =
+        SinkSpec.newBuilder()
+            .setName(entry.getField("name").getName())
+            .setConnector(query.bindPlan(options, sink))
+            .setShardCount(sink.getShardCount())
+            .setMaxConnections(sink.getMaxConnections())
+            .setCoordinated(sink instanceof CoordinatedSink)
+            .setConsumer(isConsumer)
+            .setCommitIntervalMs(commitInterval.toMillis())
+            .setRowsPerSecond(section.parseRowRate())
+            .addAllInputRequirements(
+                sink.getInputRequirements().stream().sorted().map(Enum::name).toList());
+    spec.setLacksKeyOrderCheck(
+        !job.hasSource()
+            && sink.getInputRequirements().contains(InputRequirement.KEY_ORDER)
+            && !(sink instanceof KeyOrderCheckingSink));
+    return new SinkEntry(entry, section, sink, spec.build());
+  }
+
+  /** Returns the sink with a new id. */
+  NewSink createNewSink() {
+    return NewSink.newBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(spec).build();
+  }
+
+  /** Returns the spec that updates {@code current}, whose query must have the same meaning. */
+  SinkSpec continueQuery(JobSpec job, SinkSpec current) {
+    return QueryPlans.continueQuery(job, current, spec)
+        .orElseThrow(
+            () ->
+                entry.createFieldError(
+                    ConnectorOptions.QUERY_KEY, QueryPlans.describeChange(spec.getName())));
+  }
+
+  void checkAcceptsUnorderedKeys() {
+    if (sink.getInputRequirements().contains(InputRequirement.KEY_ORDER)) {
+      boolean isGrouped = spec.getConnector().getQuery().hasGrouping();
+      throw entry.createFieldError(
+          isGrouped ? ConnectorOptions.QUERY_KEY : "mode",
+          (isGrouped ? "a query with last or with shards" : "this mode")
+              + " needs all rows of a key in one split, but the source has several splits;"
+              + " set partitioned_by_key: true in the source if each key stays in one split,"
+              + " or use one split");
+    }
+  }
+}

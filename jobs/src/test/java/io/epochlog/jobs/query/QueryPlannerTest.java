@@ -1,0 +1,196 @@
+package io.epochlog.jobs.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryPlan;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import net.sf.jsqlparser.parser.CCJSqlParserConstants;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QueryPlannerTest {
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(
+              new Column("card", ColumnType.STRING),
+              new Column("amount", ColumnType.INT64),
+              new Column("paidAt", ColumnType.TIMESTAMP),
+              new Column("extra", ColumnType.JSON)),
+          List.of("card"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          DELETE FROM log | expected SELECT ... FROM log
+          SELECT card FROM log; SELECT card FROM log | one statement
+          SELECT card FROM log WHERE | syntax error
+          SELECT card FROM log WHERE card = 'a | syntax error
+          SELECT card FROM events | expected FROM log
+          SELECT card FROM other.log | other.log
+          SELECT card FROM log JOIN log b ON true | JOIN
+          SELECT card FROM (SELECT card FROM log) l | subquery
+          SELECT card FROM log WHERE card IN (SELECT card FROM log) | subquery
+          SELECT card FROM log UNION SELECT card FROM log | UNION
+          WITH l AS (SELECT 1) SELECT card FROM log | WITH
+          SELECT DISTINCT card FROM log | DISTINCT
+          SELECT card FROM log ORDER BY card | ORDER BY
+          SELECT card FROM log LIMIT 1 | LIMIT
+          SELECT TOP 1 card FROM log | TOP
+          SELECT card INTO copy FROM log | INTO
+          SELECT card FROM log FOR UPDATE | FOR UPDATE
+          SELECT card FROM log TABLESAMPLE SYSTEM (1) | TABLESAMPLE
+          SELECT * EXCEPT (card) FROM log | EXCEPT
+          SELECT card FROM log l (a, b) | l(a, b)
+          SELECT other.card FROM log | unknown table other
+          SELECT amuont FROM log | "amount"
+          SELECT "paidat" FROM log | "paidAt"
+          SELECT extra[1] FROM log | extra[1]
+          SELECT amount * 2 FROM log | the operator *
+          SELECT amount::text FROM log | the cast
+          SELECT 1 FROM log | the constant
+          SELECT CASE WHEN amount > 1 THEN 1 END FROM log | CASE
+          SELECT lower(card) FROM log | function lower
+          SELECT card, amount AS card FROM log | two columns have the name card
+          SELECT card FROM log WHERE card LIKE 'a%' | LIKE
+          SELECT card FROM log WHERE card = E'a' | E'a'
+          SELECT card FROM log WHERE card > 'a' COLLATE "en_US" | COLLATE
+          SELECT card FROM log WHERE amount IS DISTINCT FROM 1 | IS DISTINCT FROM
+          SELECT card FROM log WHERE amount BETWEEN SYMMETRIC 2 AND 1 | SYMMETRIC
+          SELECT card FROM log WHERE amount | expected boolean
+          SELECT card FROM log WHERE card = 1 | no value of type string
+          SELECT card FROM log WHERE card = amount | cannot compare
+          SELECT card FROM log WHERE extra = '{}' | type json
+          SELECT card FROM log WHERE amount > 1e99999999 | no value of type int64
+          SELECT card FROM log WHERE paidAt > 'now' | no value of type timestamp
+          SELECT card FROM log WHERE paidAt > now() | function now
+          SELECT card FROM log WHERE count(*) > 1 | aggregate count
+          SELECT date_trunc('fortnight', paidAt) FROM log | fortnight
+          SELECT date_trunc('day', paidAt, 'Asia/Tokyo') FROM log | time zone
+          SELECT date_trunc('day', amount) FROM log | needs a timestamp
+          SELECT date_bin('1 month', paidAt, '2000-01-01') FROM log | 1 month
+          SELECT date_bin('0 s', paidAt, '2000-01-01') FROM log | positive stride
+          SELECT date_bin('1 h', paidAt) FROM log | expected 3
+          SELECT count(*) FROM log | needs GROUP BY
+          SELECT card, avg(amount) FROM log GROUP BY 1 | function avg
+          SELECT card, count(DISTINCT amount) FROM log GROUP BY 1 | DISTINCT
+          SELECT card, count(DISTINCT amount) FILTER (WHERE true) FROM log GROUP BY 1 | DISTINCT
+          SELECT card, last(amount ORDER BY paidAt) FROM log GROUP BY 1 | ORDER BY
+          SELECT card, last(amount ORDER BY paidAt) FILTER (WHERE true) FROM log GROUP BY 1 | ORDER BY
+          SELECT card, max(amount, 1) FILTER (WHERE true) FROM log GROUP BY 1 | amount, 1
+          SELECT card, sum(amount) OVER () FROM log | OVER
+          SELECT card, sum(amount) FILTER (WHERE true) OVER () FROM log | OVER
+          SELECT card, sum(paidAt) FROM log GROUP BY 1 | sum is not defined
+          SELECT card, count(*) FROM log GROUP BY 1 HAVING count(*) > 1 | HAVING
+          SELECT card, count(*) FROM log GROUP BY ROLLUP (card) | rollup
+          SELECT card, count(*) FROM log GROUP BY card WITH ROLLUP | ROLLUP
+          SELECT card, count(*) FROM log GROUP BY GROUPING SETS ((card)) | GROUPING SETS
+          SELECT card, count(*) FROM log GROUP BY 2 | refers to an aggregate
+          SELECT card, count(*) FROM log GROUP BY 3 | expected 1 to 2
+          SELECT card, amount FROM log GROUP BY 1 | amount must be in GROUP BY
+          SELECT count(*) FROM log GROUP BY card | must also be in SELECT
+          SELECT extra, count(*) FROM log GROUP BY 1 | type json
+          SELECT amount, last(card) FROM log GROUP BY 1 | include the log's key [card]
+          """)
+  void refusesQueryByName(String sql, String expectedMessage) {
+    assertThatThrownBy(() -> planQuery(sql))
+        .isInstanceOf(InvalidOptionException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "select CARD, PaidAt, COUNT(1) N from LOG group by card, \"paidAt\";",
+        "SELECT l.card, (l.paidat), count(card) AS n FROM log AS l GROUP BY 1, 2, 1 -- comment",
+        "SELECT card, paidAt, /* rows */ count(*) AS \"n\" FROM log GROUP BY (card, paidAt)"
+      })
+  void plansOtherSpellingsAlike(String sql) {
+    QueryPlan expected = planQuery("SELECT card, paidAt, count(*) AS n FROM log GROUP BY 1, 2");
+
+    assertThat(planQuery(sql)).isEqualTo(expected.toBuilder().setText(sql).build());
+  }
+
+  @Test
+  void acceptsKeywordsOfOtherDialectsAsNames() {
+    List<String> keywords =
+        Stream.concat(
+                Stream.of("number", "date", "timestamp", "hour", "text", "uuid"),
+                Arrays.stream(CCJSqlParserConstants.class.getFields())
+                    .map(field -> field.getName().replaceFirst("^K_", "").toLowerCase(Locale.ROOT)))
+            .filter(word -> word.matches("[a-z_]+") && !QueryTokens.RESERVED_WORDS.contains(word))
+            .toList();
+
+    assertThat(keywords)
+        .hasSizeGreaterThan(300)
+        .allSatisfy(keyword -> assertDoesNotThrow(() -> assertAcceptsName(keyword), keyword));
+  }
+
+  private static void assertAcceptsName(String keyword) {
+    Schema schema = new Schema(List.of(new Column(keyword, ColumnType.DATE)), List.of());
+    String sql =
+        "SELECT @, max(@) FILTER (WHERE @ IS NULL OR NOT @ > DATE '2020-01-01') AS m FROM log WHERE @ NOT BETWEEN @ AND log.@ AND @ IN (@) AND @ = @ GROUP BY @";
+    assertThat(
+            QueryPlanner.planQuery(sql.replace("@", keyword), schema, false).toBuilder()
+                .clearText()
+                .build())
+        .isEqualTo(
+            QueryPlanner.planQuery(sql.replace("@", '"' + keyword + '"'), schema, false).toBuilder()
+                .clearText()
+                .build());
+    assertThat(
+            planQuery("SELECT card AS @, count(*) AS n FROM log GROUP BY @".replace("@", keyword))
+                .getKeyList())
+        .containsExactly(keyword);
+  }
+
+  @Test
+  void addsOnlyTheCountsThatRetractedSumsLack() {
+    String sql =
+        "SELECT card, count(amount), sum(amount), sum(amount) FILTER (WHERE amount > 0) AS credit FROM log GROUP BY 1";
+
+    assertThat(planQuery(sql).getColumnsList()).hasSize(4).noneMatch(QueryColumn::hasSumCounts);
+    assertThat(QueryPlanner.planQuery(sql, SCHEMA, true).getColumnsList())
+        .extracting(QueryColumn::getName)
+        .containsExactly("card", "count", "sum", "credit", "_row_count", "_count_credit");
+  }
+
+  @Test
+  void storesLongAndDeepConditionsUpToTheLimits() throws IOException {
+    String select = "SELECT card FROM log WHERE ";
+    String nested =
+        "amount = 1 OR amount = 2 AND NOT (".repeat(16) + "amount <> 3" + ")".repeat(16);
+    for (String condition :
+        List.of(
+            nested,
+            "amount IN (" + "12345,".repeat(10_000) + "0)",
+            "amount = 1 OR ".repeat(500) + "1 = 1")) {
+      QueryPlan plan = planQuery(select + condition);
+      assertThat(QueryPlan.parseFrom(plan.toByteArray())).isEqualTo(plan);
+    }
+
+    assertThatThrownBy(() -> planQuery(select + "(" + nested + ")"))
+        .hasMessageContaining("at most 16 deep");
+    assertThatThrownBy(() -> planQuery(select + "true OR ".repeat(10_000) + "true"))
+        .hasMessageContaining("65536 characters");
+  }
+
+  private static QueryPlan planQuery(String sql) {
+    return QueryPlanner.planQuery(sql, SCHEMA, false);
+  }
+}
