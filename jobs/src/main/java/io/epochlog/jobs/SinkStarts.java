@@ -91,11 +91,10 @@ public record SinkStarts(
       }
       long epoch = epochFinder.applyAsLong(inspector);
       JobStatus job = inspector.getDetailedJobStatus(jobName);
-      long firstEpoch = EpochPoints.findFirstRetainedEpoch(job);
-      if (epoch < firstEpoch || epoch > job.getCommittedEpoch() + 1) {
+      if (epoch > job.getCommittedEpoch() + 1) {
         throw new CommandException(
-            "epoch %d is not retained; a sink can start at epochs %d to %d"
-                .formatted(epoch, firstEpoch, job.getCommittedEpoch() + 1));
+            "epoch %d is in the future; the job's next epoch is %d"
+                .formatted(epoch, job.getCommittedEpoch() + 1));
       }
       if (job.getSinksCount() == 0) {
         throw new CommandException("a job without sinks retains no rows; start at latest");
@@ -108,8 +107,11 @@ public record SinkStarts(
                   .orElseThrow(
                       () ->
                           new CommandException(
-                              "the log has released rows while epoch %d was located; repeat the command"
-                                  .formatted(epoch))));
+                              "epoch %d is not retained; start at retained, or at epochs %d to %d"
+                                  .formatted(
+                                      epoch,
+                                      EpochPoints.findFirstRetainedEpoch(job),
+                                      job.getCommittedEpoch() + 1))));
     }
   }
 }

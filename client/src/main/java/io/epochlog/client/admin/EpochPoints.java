@@ -1,13 +1,16 @@
 package io.epochlog.client.admin;
 
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
@@ -26,8 +29,8 @@ public final class EpochPoints {
   }
 
   /**
-   * Returns the position before {@code firstEpoch}, or nothing if an index may have been reclaimed
-   * before it was read. The job has a sink, and {@code inspector} may read rows.
+   * Returns the position before {@code firstEpoch}, or nothing if a later row may have been
+   * released. The job has a sink, and {@code inspector} may read rows.
    */
   public static Optional<TruncationPoints> computePoints(
       AdminClient inspector, JobStatus job, long firstEpoch) {
@@ -42,14 +45,17 @@ public final class EpochPoints {
             .clearEpochs()
             .addAllEpochs(Collections.nCopies(vnodes.end(), firstEpoch - 1));
     long firstReadEpoch = Math.min(firstEpoch, Collections.min(known.getEpochsList()) + 1);
+    long lastReadEpoch = Math.max(firstEpoch - 1, Collections.max(known.getEpochsList()));
+    AtomicLong indexedRowCount = new AtomicLong();
     new RowInspector(inspector, job, vnodes)
         .visitIntactSegments(
             firstReadEpoch,
-            Math.max(firstEpoch - 1, Collections.max(known.getEpochsList())),
+            lastReadEpoch,
             (epoch, writerVnodes, index) -> {
               VnodeCounts counts = index.getCounts();
               for (int entry = 0; entry < counts.getVnodesCount(); entry++) {
                 int vnode = counts.getVnodes(entry);
+                indexedRowCount.addAndGet(counts.getRowCounts(entry));
                 int sign = (epoch < firstEpoch ? 1 : 0) - (epoch <= known.getEpochs(vnode) ? 1 : 0);
                 start.setNextSequences(
                     vnode, start.getNextSequences(vnode) + sign * counts.getRowCounts(entry));
@@ -59,10 +65,39 @@ public final class EpochPoints {
             });
 
     JobStatus current = inspector.getDetailedJobStatus(job.getName());
+    // The released epoch of a vnode passes epochs without rows, whose indexes may still exist.
+    boolean hasAllIndexes =
+        IntStream.range(0, vnodes.end())
+                .allMatch(
+                    vnode ->
+                        getReleasedEpoch(current, vnode) < firstReadEpoch
+                            || getReleasedSequence(current, vnode) == 0)
+            || hasRowCount(inspector, job, firstReadEpoch, lastReadEpoch, indexedRowCount.get());
     return current.getLogId().equals(job.getLogId())
-            && findFirstRetainedEpoch(current) <= firstReadEpoch
+            && hasAllIndexes
+            && IntStream.range(0, vnodes.end())
+                .allMatch(
+                    vnode -> start.getNextSequences(vnode) >= getReleasedSequence(current, vnode))
         ? Optional.of(start.build())
         : Optional.empty();
+  }
+
+  /** Returns whether the history has the inclusive range of epochs, with {@code rowCount} rows. */
+  private static boolean hasRowCount(
+      AdminClient inspector, JobStatus job, long firstEpoch, long lastEpoch, long rowCount) {
+    LongSummaryStatistics saved =
+        inspector.getHistory(job.getName(), firstEpoch - 1).stream()
+            .filter(record -> record.getEpoch() <= lastEpoch)
+            .mapToLong(CheckpointRecord::getRowCount)
+            .summaryStatistics();
+    return saved.getCount() == lastEpoch - firstEpoch + 1 && saved.getSum() == rowCount;
+  }
+
+  private static long getReleasedSequence(JobStatus job, int vnode) {
+    return job.getSinksList().stream()
+        .mapToLong(sink -> sink.getReleased().getNextSequences(vnode))
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static long getReleasedEpoch(JobStatus job, int vnode) {

@@ -82,6 +82,53 @@ class ReplayModelIT {
     assertThatThrownBy(() -> addSink("epoch:1")).hasMessageContaining("epoch 1 is not retained");
   }
 
+  @Test
+  void startsAtAnEpochThatIdleVnodesHaveReleased() throws Exception {
+    Path file =
+        Files.writeString(
+            cluster.getDirectory().resolve("sparse.yaml"),
+            """
+            name: %s
+            parallelism: 2
+            backlog_cap: 64MiB
+            checkpoint_interval: 100ms
+            retention: 1h
+            schema: {key: [card], columns: [{name: card, type: uuid}]}
+            source: {type: generator, rows_per_second: 50}
+            sinks: [%s]
+            """
+                .formatted(TestCluster.JOB_NAME, formatSink(0)));
+    cluster.runCommand("job", "submit", file.toString());
+    cluster.waitForJob("epoch 20 is saved", job -> job.getCommittedEpoch() >= 20);
+    cluster.runCommand("job", "pause", TestCluster.JOB_NAME);
+    cluster.runCommand("sink", "wait", TestCluster.JOB_NAME, "sink0");
+
+    addSink("epoch:10");
+    cluster.runCommand("sink", "wait", TestCluster.JOB_NAME, "sink1");
+
+    assertThat(readCards(1, 0)).isNotEmpty().isEqualTo(readCards(0, 10));
+  }
+
+  private List<String> readCards(int sinkIndex, long firstEpoch) throws SQLException {
+    return queryColumn(
+        sinkIndex,
+        "SELECT card FROM events WHERE _epoch >= " + firstEpoch + " ORDER BY _vnode, _seq");
+  }
+
+  private List<String> queryColumn(int sinkIndex, String sql) throws SQLException {
+    List<String> values = new ArrayList<>();
+    try (Connection connection =
+            DriverManager.getConnection(
+                "jdbc:sqlite:" + cluster.getDirectory().resolve(sinkIndex + ".db"));
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(sql)) {
+      while (rows.next()) {
+        values.add(rows.getString(1));
+      }
+    }
+    return values;
+  }
+
   private void writeRows(EventWriter writer) {
     long epoch = cluster.getAdmin().getJobStatus(TestCluster.JOB_NAME).getCommittedEpoch() + 1;
     positions.add(new Position(epoch, Instant.now(), log.getRows().size()));
@@ -105,17 +152,7 @@ class ReplayModelIT {
     cluster.waitForJob(
         "every sink has caught up", job -> job.getBacklogRows() == 0 && job.getBacklogBytes() == 0);
     for (int index = 0; index < skippedRowCounts.size(); index++) {
-      List<String> cards = new ArrayList<>();
-      try (Connection connection =
-              DriverManager.getConnection(
-                  "jdbc:sqlite:" + cluster.getDirectory().resolve(index + ".db"));
-          Statement statement = connection.createStatement();
-          ResultSet rows = statement.executeQuery("SELECT card FROM events ORDER BY card")) {
-        while (rows.next()) {
-          cards.add(rows.getString(1));
-        }
-      }
-      assertThat(cards)
+      assertThat(queryColumn(index, "SELECT card FROM events ORDER BY card"))
           .isEqualTo(
               log.getRows().stream()
                   .skip(skippedRowCounts.get(index))

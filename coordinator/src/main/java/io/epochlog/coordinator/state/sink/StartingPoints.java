@@ -74,11 +74,12 @@ public final class StartingPoints {
         "start_points must cover the %d vnodes of log %s",
         vnodeCount,
         log.getId());
+    TruncationPoints.Builder start = points.toBuilder();
     for (int vnode = 0; vnode < vnodeCount; vnode++) {
       long epoch = points.getEpochs(vnode);
       long sequence = points.getNextSequences(vnode);
       require(
-          epoch >= oldest.getEpochs(vnode)
+          (epoch >= oldest.getEpochs(vnode) || sequence == oldest.getNextSequences(vnode))
               && epoch <= log.getCommittedEpoch().value()
               && sequence >= oldest.getNextSequences(vnode)
               && sequence <= log.getSaved().getSequence(vnode),
@@ -86,8 +87,10 @@ public final class StartingPoints {
           "epoch %d is not retained in vnode %d; choose a later position",
           epoch + 1,
           vnode);
+      // A vnode releases the epochs in which it has no row at once.
+      start.setEpochs(vnode, Math.max(epoch, oldest.getEpochs(vnode)));
     }
-    return points;
+    return start.build();
   }
 
   private static TruncationPoints.Builder getLatestPoints(LogState log) {
