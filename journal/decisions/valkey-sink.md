@@ -46,7 +46,7 @@ Variants ran alternately, six times each, against Valkey 9.1 with an append-only
 
 I expected 40% from the second row, and got 15%. The profile is flat: a call from Lua costs 1.5 to 2 µs with its reply, and `acl_check_cmd` only 0.3. That row also writes unchanged fields again, so the append-only file grows faster for `min`, `max` and wide upserts.
 
-`HINCRBY` can fail after earlier writes. The script then subtracts what it has added, and takes the general path, which adds beyond 64 bits or names the cause. `HINCRBY` does not tell a new field from a zero. So if the general path fails too, a zero and a missing field of that script's keys can be exchanged until the retry succeeds. Reading each key first would cost the whole gain.
+The third variant was removed again; see [below](#the-hincrby-path-was-removed).
 
 Without Lua, `WATCH`, `HMGET` and a `MULTI` of `HSET` took 4.4 to 5.7 µs of the server's CPU time, against 5.2 to 6.5 for a bare `HINCRBY` script in the same runs. That would also speed up `last` and upserts. It was not built, because `EXEC` can apply only some of its commands, as after a change of the ACL.
 
@@ -60,3 +60,13 @@ Three alternating pairs of `bench --valkey-shards 4 --rate 200000 --checkpoint-i
 The machine's noise exceeds the difference in freshness. With twelve cores and ten million keys, one run each gave 11.2 and 8.1 µs, and a p99 of 252 and 184 ms; the later build also had faster PostgreSQL statements. The target of 150 ms is not met.
 
 Packing the arguments through a buffer without a lock took a worker's time for that from 490 to 570 ns a key to 200 to 320, in three alternating runs of that method alone.
+
+## The HINCRBY path was removed
+
+Commit `dadf7159` has that path, in `increment.lua`. By itself it took a key from between 9.9 and 11.8 µs to between 6.5 and 8.9 µs.
+
+`HINCRBY` can fail after earlier writes. The script then subtracted what it had added, and took the general path. But `HINCRBY` does not distinguish a new field from a zero. If the general path failed too, a null sum became 0, and a key with only zeros was deleted, for as long as the sink was stopped. I had wrongly accepted that as temporary, although readers get those values. `FailedScriptTest` compares every key before and after a failed script, and all its 12 cases failed.
+
+An exact revert needs the previous fields. Reading them costs one more call for each key, 1.5 to 2 µs of a gain of about 3 µs, and the revert needs a permission check for `HDEL`. That is an estimate; the variant was not built. Every check now precedes the first write again.
+
+The `bench` figures for the new script above include the removed path, and have not been measured without it.

@@ -14,7 +14,7 @@ import redis.clients.jedis.exceptions.JedisNoScriptException;
 enum Script {
   CLAIM("claim.lua"),
   TIMELINE("timeline.lua"),
-  COMMIT("merge.lua", "increment.lua", "commit.lua");
+  COMMIT("merge.lua", "commit.lua");
 
   private final String source;
   private final String digest;

@@ -1,5 +1,5 @@
--- Applies the changes of some vnodes, and stores their progress. It follows increment.lua.
--- A script that fails keeps its earlier writes, so no check follows a write that stays.
+-- Applies the changes of some vnodes, and stores their progress. It follows merge.lua.
+-- A script that fails keeps its earlier writes, so every check precedes the first write.
 -- KEYS: the hashes of the progress, the internal counts, the key states and the moved keys.
 -- ARGV: see CommitScript.java.
 local call, try_call, has_permission, unpack = redis.call, redis.pcall, redis.acl_check_cmd, unpack
@@ -37,12 +37,10 @@ if not has_permission('HSET', progress_key, '', '')
   return refuse_command('HSET')
 end
 
-local merge_functions, has_only_integer_sums = {}, not (is_upsert or has_counts or sum_counts[1])
+local merge_functions = {}
 for column = 1, column_count do
   merge_functions[column] = MERGE_FUNCTIONS[function_names[column]]
-  has_only_integer_sums = has_only_integer_sums and merge_functions[column] == add_integers
 end
-if has_only_integer_sums and try_increment_fields(changes, field_names) then changes = {} end
 
 -- A row has the value of each column, or false for null. The internal counts are the last columns.
 local keys, key_count, rows, deletes = {}, 0, {}, {}

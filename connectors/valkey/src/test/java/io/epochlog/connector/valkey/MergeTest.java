@@ -113,7 +113,7 @@ class MergeTest extends ValkeyFixture {
   }
 
   @Test
-  void addsEachChangeOnceIfALaterSumOverflowsInTheServer() throws Exception {
+  void addsEachChangeOnceIfALaterSumExceedsInt64() throws Exception {
     SinkDriver driver = openDriver(createGroupedOptions(SUM, SUM), createSchema("int64", "int64"));
     driver
         .addRow(0, "old", 3, 0)
