@@ -26,4 +26,4 @@ Epochs of clients of release 0.3.0, and those from before the feature level was 
 
 They must check no other epoch, because beside an `upsert` sink a lone `UPDATE_BEFORE` is an intended delete. The command that adds the first such sink stores the committed epoch as the unproven requirement `PAIRED_UPDATES`, which the state machine of 0.3.0 stores too. The coordinator lowers that bound to the last epoch without a record.
 
-An unrecorded cut that is staged before the sink and committed after it is not detected. Checking one more epoch would be a guess, since several checkpoints can be pending, and it would stop every `--from latest` of an application of 0.3.0 that changes keys.
+An unrecorded cut that is staged before the sink and committed after it is not detected, and is a [known issue](../../../docs/known-issues.md#lost-doubled-or-wrong-rows). Checking one more epoch would be a guess, since several checkpoints can be pending, and it would stop every `--from latest` of an application of 0.3.0 that changes keys.

@@ -1,6 +1,7 @@
 package io.epochlog.system.operations;
 
 import static io.epochlog.system.TestCluster.JOB_NAME;
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -121,6 +122,22 @@ class AddedUpsertSinkIT {
     }
 
     assertThat(readTable()).isEqualTo("(1,3,kept)");
+  }
+
+  @Test
+  void keepsTheRowOfAnUnreportedOpenUpdateThatCommitsAfterSinkAdd() throws Exception {
+    try (LogWriter writer = log.openWriter()) {
+      List<StagedCut> cuts = stageRow(writer, Operation.UPDATE_BEFORE, 1);
+      assertThat(addSink("latest")).isEmpty();
+      commitCut(
+          log.getInitialCheckpoint(), cuts, StagedCutMessage.Builder::clearLastOpenUpdateSegment);
+    }
+    cluster.waitForJob(
+        "the sink has stopped, or has all rows",
+        job -> job.getBacklogRows() == 0 || job.toString().contains("stopped"));
+    String row = queryTable();
+
+    assertFailsWith("no row", () -> assertThat(row).isEqualTo("(1,1,kept)"));
   }
 
   /** A Flink cut reports no open update for a delete that the pairing operator has intended. */
