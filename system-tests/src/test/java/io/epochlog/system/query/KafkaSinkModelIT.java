@@ -89,6 +89,7 @@ class KafkaSinkModelIT {
         kafka.startBrokers();
       }
       case REWIND -> {
+        checkRecords(event);
         AutoCloseable restorePoint = kafka.createRestorePoint();
         writeRows.run();
         checkRecords(event);
