@@ -14,8 +14,8 @@ import java.util.Set;
 
 /**
  * Lets the retry of a claim continue its {@link ShardListCheck} at the call that failed. The check
- * visits every shard four times, which takes longer than a claim's timeout if there are many. Its
- * calls depend only on the answers, so the retries together equal one slow check.
+ * visits every shard four times, so with many shards a single attempt often fails. Its calls depend
+ * only on the answers, so the retries together equal one slow check.
  */
 final class ResumableRegistry implements ShardListCheck.Registry {
   /** By claim, the answers of the completed calls. A retry has a new connection. */

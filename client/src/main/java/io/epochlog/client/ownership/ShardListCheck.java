@@ -100,7 +100,7 @@ public final class ShardListCheck {
             .setLogId(claim.logId().toString())
             .setJobName(context.job().getName())
             .setShardCount(shardCount);
-    for (int shardIndex : listShardIndexes()) {
+    for (int shardIndex : listShardIndexes(claim, shardCount)) {
       registry.writeRegistration(record.setShardIndex(shardIndex).build(), isComplete);
     }
   }
@@ -138,14 +138,14 @@ public final class ShardListCheck {
 
   private List<ShardWriters> readShards() throws SinkException {
     List<ShardWriters> shards = new ArrayList<>();
-    for (int shardIndex : listShardIndexes()) {
+    for (int shardIndex : listShardIndexes(claim, shardCount)) {
       shards.add(registry.readWriters(shardIndex));
     }
     return shards;
   }
 
   /** Sink tasks start at different shards, so that they do not all connect to one at once. */
-  private int[] listShardIndexes() {
+  public static int[] listShardIndexes(SinkClaim claim, int shardCount) {
     return IntStream.range(0, shardCount)
         .map(offset -> (claim.vnodes().start() + offset) % shardCount)
         .toArray();

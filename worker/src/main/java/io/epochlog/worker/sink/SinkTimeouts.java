@@ -12,6 +12,7 @@ final class SinkTimeouts {
   private static final long MAX_TIMEOUT_NANOS = Duration.ofHours(1).toNanos();
 
   private final ReaderOptions options;
+  private final int shardCount;
   private boolean firstClaim = true;
   private int expiredClaimCount;
   private long lastClaimNanos;
@@ -19,7 +20,8 @@ final class SinkTimeouts {
   private long abortTimeoutNanos;
   private long usualCallNanos;
 
-  SinkTimeouts(ReaderOptions options) {
+  SinkTimeouts(ReaderOptions options, int shardCount) {
+    this.shardCount = shardCount;
     this.options = options;
     this.abortTimeoutNanos = options.claimTimeout().toNanos();
     this.callTimeoutNanos = options.sinkCallTimeout().toNanos();
@@ -28,14 +30,17 @@ final class SinkTimeouts {
   /**
    * Most claims of an outage get the short timeout, so that a sink that is back is noticed soon.
    * Every 8th gets twice as long, every 64th four times, and so on. A sink task's first claim also
-   * loads the driver, so it gets the timeout of a write.
+   * loads the driver, so it gets the timeout of a write. It may also read every other shard, so it
+   * gets at least the short timeout for each, as does every 8th claim.
    */
   long getClaimTimeoutNanos() {
+    long allShardsNanos = shardCount * options.claimTimeout().toNanos();
     if (firstClaim) {
-      return callTimeoutNanos;
+      return Math.max(callTimeoutNanos, allShardsNanos);
     }
     long nanos = Math.max(options.claimTimeout().toNanos(), SLOW_CALL_MARGIN * lastClaimNanos);
-    return nanos << (Integer.numberOfTrailingZeros(expiredClaimCount + 1) / 3);
+    int doublingCount = Integer.numberOfTrailingZeros(expiredClaimCount + 1) / 3;
+    return doublingCount == 0 ? nanos : Math.max(nanos << doublingCount, allShardsNanos);
   }
 
   long getCallTimeoutNanos() {

@@ -73,7 +73,8 @@ final class TaskSink {
     this.connectors = connectors;
     this.runtime = runtime;
     this.threads = threads;
-    timeouts = new SinkTimeouts(sinkTask.getOptions());
+    timeouts =
+        new SinkTimeouts(sinkTask.getOptions(), sinkTask.assignment().getSink().getShardCount());
     usage = new ConnectionUsage(sinkTask.getLoop().getNanoTime());
     recordedStore = sinkTask.assignment().getStore();
   }

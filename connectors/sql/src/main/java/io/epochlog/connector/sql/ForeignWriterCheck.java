@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipChecks;
+import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.ShardCheck;
@@ -35,7 +36,7 @@ final class ForeignWriterCheck {
 
   void checkOtherShards(TargetLocation own, ShardCheck scope) throws SinkException {
     ShardReader reader = own.reader();
-    for (int shardIndex = 0; shardIndex < options.shardCount(); shardIndex++) {
+    for (int shardIndex : ShardListCheck.listShardIndexes(claim, options.shardCount())) {
       if (shardIndex == claim.shardIndex()) {
         continue;
       }
