@@ -131,8 +131,7 @@ final class SinkTaskSession {
         .setStore(sink.getClaims().getStore(getRange()))
         .addAllFormerSinks(formerSinks)
         .setAcceptedOrderEpoch(sink.getAcceptedOrderEpoch())
-        .setLastUncheckedUpdateEpoch(
-            log.getChains().getOpenUpdates().findLastUncheckedEpoch(log, sink.getSpec()))
+        .setLastUncheckedUpdateEpoch(log.findLastUncheckedUpdateEpoch(sink.getSpec()))
         .setFeatureLevel(featureLevel.getNumber())
         .setRewound(sink.getClaims().getRewindCount() > 0)
         .build();

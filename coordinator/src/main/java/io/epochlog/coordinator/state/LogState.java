@@ -15,6 +15,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.SinkSpec;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -127,6 +128,11 @@ public final class LogState {
   /** Returns the writers of an outside engine, of which a log with a source has none. */
   public AttemptTable getAttempts() {
     return attempts;
+  }
+
+  /** Returns the last epoch that {@code sink} must check for an open update itself. */
+  public long findLastUncheckedUpdateEpoch(SinkSpec sink) {
+    return chains.getOpenUpdates().findLastUncheckedEpoch(this, sink);
   }
 
   @StateMachineOnly
