@@ -39,3 +39,30 @@ I started the machines although `prepare-deployment` had just failed: it lost it
 4. The cold coordinator-0 took over. It excluded 25 workers whose reports it had not yet read, and rolled back once more.
 
 Since `f79d9990`, `/readyz` waits for the warm-up, and the script restarts the leader last.
+That has not been repeated.
+
+The restarts of the 111 blob nodes and 120 workers took about 25 minutes, and their longest checkpoint 684 ms. The platform then took back a blob node and a PostgreSQL shard. `cluster finalize-upgrade` named the blob node, and passed after `node remove`, with the job already paused. The job had saved 3,468,353,497 rows, and the digests of the 79 remaining shards were right.
+
+### The pipeline, first attempt
+
+A new cluster of `d70056d1` on the same machines, with 6 brokers, 40 producers and 20 Valkey shards. Ingest ran at 2 million rows/s from the start. One producer's machine was too slow and was replaced, which delayed its rows by up to 59 s.
+
+**The PostgreSQL sink could not start on 80 shards.** Before its first row, each of 240 sink tasks reads every shard once for other writers, and visits it four times for the shard lists, each time on a new connection. A first claim had 15 s and most retries 3 s, and each began anew. The pilot's 12 shards had hidden that.
+
+| Change | Result |
+|---|---|
+| None | No shard had a row after 6 minutes. One shard's machine was missing for the first four. |
+| `5c48766d`: the shard list check resumes at a retry | 38 of 80 shards after 29 minutes. I had fixed the check in my first stack trace, and overlooked the other. |
+| `2b040cbe`: 3 s of timeout for each shard, and tasks start at different shards | All shards within 2 minutes of the workers' restart |
+
+The connections still grow with the square of the shard count, and no test covers it.
+
+So 42 shards had an unplanned outage of 35 minutes. Their 2.2 billion rows were delivered within 150 s of a kill of all 120 workers, with the claims included and ingest continuing.
+
+No time was left for the planned outage, the 100 ms phase or the bare client's reference. The platform took back six machines in 90 minutes: three blob nodes, two PostgreSQL shards and a Valkey shard. A lost shard makes `control drain` wait forever, which cost another 5 minutes.
+
+Also seen, and not yet examined:
+
+- The writers had 197 generations in 39 minutes. The events that I read were exclusions and returns of workers with stolen processor time, at reports as short as 56 ms. Each restarts every writer.
+- Samples show save delays of 7.5 and 3.8 s without a planned fault.
+- With one of 20 Valkey shards down, a backlog of 4.3 GiB kept 190 GiB on disk, 30 to 60 s after the catch-up, which is still within the retention.
