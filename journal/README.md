@@ -367,6 +367,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Raising one job's cap released another job's long retention](bugs/retention/raised-cap-releases-retention.md)
 - [Ending a sink protected only 60 s of a longer retention](bugs/retention/removal-cuts-long-retention.md)
 - [`job drop` and `sink remove` discarded retained rows without a flag](bugs/retention/removal-then-failover.md)
+- [One idle vnode made `sink add` refuse every earlier epoch](bugs/retention/replay-refused-at-idle-vnodes.md)
 - [A blob node's restart released a long retention](bugs/retention/restart-releases-retention.md)
 - [After a restore of the coordinator, a sink stayed fenced](bugs/retention/restore-fences-sink.md)
 - [Retention counted from a commit that the store had lost](bugs/retention/retention-counts-from-a-lost-commit.md)

@@ -59,10 +59,27 @@ The connections still grow with the square of the shard count, and no test cover
 
 So 42 shards had an unplanned outage of 35 minutes. Their 2.2 billion rows were delivered within 150 s of a kill of all 120 workers, with the claims included and ingest continuing.
 
-No time was left for the planned outage, the 100 ms phase or the bare client's reference. The platform took back six machines in 90 minutes: three blob nodes, two PostgreSQL shards and a Valkey shard. A lost shard makes `control drain` wait forever, which cost another 5 minutes.
+The faults then ran once each, with PostgreSQL up and 12 to 55 s between the last five. The coordinators and blob nodes were still `d70056d1`.
+
+| Fault | Longest checkpoint, ms |
+|---|---|
+| None: 217 checkpoints, p50 68 and p99 215 | 228 |
+| The leader's zone cut off for 60 s | 2,085 |
+| A worker's power loss | 813 |
+| A worker frozen for 10 s | 823 |
+| The leader killed | 1,399 |
+| The leader frozen for 10 s | 1,557 |
+| 16 busy loops on the leader's core for 20 s | below 450 |
+
+One more checkpoint took 1,138 ms, between the kill and the freeze.
+
+**Every key that could be checked was right:** all 80 PostgreSQL shards for 5,368,182,008 rows, and 19 of the 20 Valkey shards.
+
+**The save delay missed the gate.** It reached 12.7 s without a planned fault, and 8.7 s after the zone's return. From the end of the worker's freeze it grew steadily, to 75 s within two minutes, while checkpoints completed. That fits one producer or one worker at 40% of its rate. I did not fetch the producers' logs, so the cause is unknown. The next attempt must record each producer's and each partition's lag.
+
+No time was left for the planned outages, the rescale, the delayed leader, the leader that is cut off alone, the 100 ms phase or the bare client's reference. The platform took back eight machines in 105 minutes: three blob nodes, a worker, two PostgreSQL shards and two Valkey shards, the second after its check. A lost shard makes `control drain` wait forever, which cost another 5 minutes. All attempts took 670 core-hours.
 
 Also seen, and not yet examined:
 
 - The writers had 197 generations in 39 minutes. The events that I read were exclusions and returns of workers with stolen processor time, at reports as short as 56 ms. Each restarts every writer.
-- Samples show save delays of 7.5 and 3.8 s without a planned fault.
 - With one of 20 Valkey shards down, a backlog of 4.3 GiB kept 190 GiB on disk, 30 to 60 s after the catch-up, which is still within the retention.
