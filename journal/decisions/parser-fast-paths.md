@@ -43,3 +43,7 @@ The machine's load rose steeply during the last two rows, so the Avro ratio is u
 What remains of a Kafka JSON row, in a profile before the last JSON change: parsing is a third of the workers' time, fetching a fifth, and compilation an eighth. Fetching copies each byte four times: from the socket, to the heap, to a scratch array, and to a chunk. Chunks that point into an uncompressed response would save two copies, but would hold its whole reservation.
 
 **Tests.** `JsonFastPathTest` and `AvroFastPathTest` compare rows and errors with the general paths. Five million of the JSON cases also gave the same rows and errors as the previous parser.
+
+## The buffer pool is removed
+
+The pool of fetch buffers (`61b5f6fe`) held heap outside the jobs' reservations, and a worker then exited in `KafkaMemoryIT.readsTheBacklogOfFiftyJobs`. That worker's log was not kept, so the pool is the suspected cause. The Kafka figures above include the pool, and were not measured again.

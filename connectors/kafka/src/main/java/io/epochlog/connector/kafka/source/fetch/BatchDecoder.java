@@ -104,8 +104,9 @@ public final class BatchDecoder implements AutoCloseable {
             start, entries, Arrays.copyOf(data, dataBytes), getPosition(), storedBytesPerOffset);
     entries = new ArrayList<>();
     dataBytes = 0;
-    ArrayPool.SHARED.returnArray(data);
-    data = NO_DATA;
+    if (data.length > chunkBytes) {
+      data = NO_DATA;
+    }
     return chunk;
   }
 
@@ -173,8 +174,8 @@ public final class BatchDecoder implements AutoCloseable {
     if (finished || (!entries.isEmpty() && usedBytes + recordBytes > chunkBytes)) {
       return false;
     }
-    if (entries.isEmpty()) {
-      data = ArrayPool.SHARED.borrowArray(Math.max(chunkBytes, recordBytes));
+    if (entries.isEmpty() && data.length < Math.max(chunkBytes, recordBytes)) {
+      data = new byte[Math.max(chunkBytes, recordBytes)];
     }
     entries.add(
         omitted

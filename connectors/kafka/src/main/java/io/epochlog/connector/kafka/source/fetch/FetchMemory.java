@@ -2,8 +2,6 @@ package io.epochlog.connector.kafka.source.fetch;
 
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.MemoryReservation;
-import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one reservation that covers a fetch response and the chunks decoded from it. Decoding needs
@@ -17,8 +15,6 @@ final class FetchMemory {
   private final long decodeBytes;
   private long queuedBytes;
   private boolean responseReleased;
-  private byte @Nullable [] responseArray;
-  private boolean isArrayReusable;
 
   /** Requests {@code responseBytes} for the response and {@code decodeBytes} for its chunks. */
   FetchMemory(MemoryAccount account, int responseBytes, long decodeBytes) {
@@ -28,16 +24,6 @@ final class FetchMemory {
 
   boolean isGranted() {
     return reservation.isGranted();
-  }
-
-  synchronized ByteBuffer allocateResponse(int sizeBytes) {
-    responseArray = ArrayPool.SHARED.borrowArray(sizeBytes);
-    return ByteBuffer.wrap(responseArray).slice(0, sizeBytes);
-  }
-
-  /** States that nothing reads the response after {@link #releaseResponse}. */
-  synchronized void allowArrayReuse() {
-    isArrayReusable = true;
   }
 
   int getRecordLimitBytes() {
@@ -62,12 +48,6 @@ final class FetchMemory {
   /** Returns all memory but that of the queued chunks. */
   synchronized void releaseResponse() {
     responseReleased = true;
-    if (responseArray != null && isArrayReusable) {
-      ArrayPool.SHARED.returnArray(responseArray);
-    } else if (responseArray != null) {
-      ArrayPool.SHARED.abandonArray(responseArray);
-    }
-    responseArray = null;
     if (queuedBytes == 0) {
       reservation.close();
     } else {

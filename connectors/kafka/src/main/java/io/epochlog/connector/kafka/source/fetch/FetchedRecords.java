@@ -83,7 +83,6 @@ final class FetchedRecords implements AutoCloseable {
   public void close() {
     memory.releaseResponse();
     partitions.keySet().forEach(PartitionCursor::scheduleRetry);
-    partitions.clear();
     closeDecoder();
   }
 

@@ -53,7 +53,7 @@ public final class ResponsePool implements MemoryPool {
     if (exhausted || sizeBytes != requestedBytes || !requested.isGranted()) {
       return null;
     }
-    ByteBuffer buffer = requested.allocateResponse(sizeBytes);
+    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
     memoryByBuffer.put(buffer, requested);
     requested = null;
     return buffer;
@@ -62,11 +62,7 @@ public final class ResponsePool implements MemoryPool {
   /** Transfers the reservation of {@code buffer}. That of a small one may not be granted yet. */
   FetchMemory takeMemory(ByteBuffer buffer) {
     FetchMemory memory = memoryByBuffer.remove(buffer);
-    if (memory == null) {
-      return new FetchMemory(account, buffer.capacity(), decodeBytes);
-    }
-    memory.allowArrayReuse();
-    return memory;
+    return memory != null ? memory : new FetchMemory(account, buffer.capacity(), decodeBytes);
   }
 
   @Override
