@@ -70,6 +70,10 @@ final class SlownessScores {
   private static final double MAX_STALL_COUNT = 5;
   private static final double STALL_PEER_FACTOR = 4;
 
+  // A hypervisor may take processor time from each worker in turn. Moving work then gains nothing.
+  private static final double CONTENTION_HISTORY_SECONDS = 300;
+  private static final int MAX_RECOVERED_WORKER_COUNT = 2;
+
   private static final class Score {
     private double stallCount;
     private double points;
@@ -119,7 +123,9 @@ final class SlownessScores {
 
   private final Map<String, Score> scores = new HashMap<>();
   private final RecentDelays recentDelays = new RecentDelays();
+  private final Map<String, Double> secondsSinceContention = new HashMap<>();
   private final NodeHealth health;
+  private boolean isContentionTransient;
 
   SlownessScores(NodeHealth health) {
     this.health = health;
@@ -139,6 +145,7 @@ final class SlownessScores {
     double decay = StrictMath.pow(0.5, seconds / HALF_LIFE_SECONDS);
     double stallDecay = StrictMath.pow(0.5, seconds / STALL_HALF_LIFE_SECONDS);
     recentDelays.advanceWindow(seconds);
+    updateContentionHistory(samples, seconds);
     double totalStallCount = 0;
     for (Score score : scores.values()) {
       score.stallCount *= stallDecay;
@@ -201,12 +208,30 @@ final class SlownessScores {
     return findings;
   }
 
+  private void updateContentionHistory(List<WriterSample> samples, double seconds) {
+    secondsSinceContention.replaceAll((_, age) -> age + seconds);
+    secondsSinceContention.values().removeIf(age -> age > CONTENTION_HISTORY_SECONDS);
+    int recoveredCount = 0;
+    for (WriterSample sample : samples) {
+      if (health.hasCpuContention(sample.nodeId())) {
+        secondsSinceContention.put(sample.nodeId(), 0.0);
+      } else if (secondsSinceContention.containsKey(sample.nodeId())) {
+        recoveredCount++;
+      }
+    }
+    isContentionTransient = recoveredCount > MAX_RECOVERED_WORKER_COUNT;
+  }
+
+  private boolean hasLastingContention(WriterSample sample) {
+    return !isContentionTransient && health.hasCpuContention(sample.nodeId());
+  }
+
   private double computeExcessNanos(WriterSample sample, Peers peers, long diskNanos) {
     double relativeRate = peers.computeRelativeRate(sample);
     double allowedNanos =
         Math.max(
             2 * Math.clamp(relativeRate, 1, MAX_SIZE_FACTOR) * (double) peers.delayNanos()
-                + (double) MARGIN_NANOS / (health.hasCpuContention(sample.nodeId()) ? 4 : 1),
+                + (double) MARGIN_NANOS / (hasLastingContention(sample) ? 4 : 1),
             (double) (SYNCS_PER_SEGMENT * diskNanos));
     return (double) sample.delayNanos() - allowedNanos;
   }
@@ -227,7 +252,7 @@ final class SlownessScores {
     // A starved worker is only sometimes late, because the scheduler favors threads that have
     // slept.
     boolean isCorroborated =
-        health.hasCpuContention(sample.nodeId())
+        hasLastingContention(sample)
             || (!health.isHealthy(sample.nodeId()) && excessNanos > STALL_EXCESS_NANOS);
     return points > 0 && isCorroborated ? CORROBORATED_POINTS : points;
   }

@@ -145,6 +145,25 @@ class WriterMonitorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, 1, true", "3, 1, false", "3, 301, true"})
+  void ignoresContentionThatHasRecentlyPassedOverSeveralWorkers(
+      int recoveredCount, int quietSeconds, boolean expectedExclusion) {
+    fixture.workerIds.forEach(id -> fixture.health.recordForeignCpuPercent(id, 5));
+    for (String peerId :
+        fixture.workerIds.stream()
+            .filter(id -> !id.equals(SUSPECT))
+            .limit(recoveredCount)
+            .toList()) {
+      fixture.health.recordForeignCpuPercent(peerId, 80);
+      fixture.runCheckpoints(2, id -> createSample(id, 12));
+      fixture.health.recordForeignCpuPercent(peerId, 5);
+    }
+    fixture.runCheckpoints(quietSeconds, id -> createSample(id, 12));
+
+    excludesAWorkerThatIsSometimesLateWhileOnlyItsProcessorIsContended(5, 50, expectedExclusion);
+  }
+
+  @ParameterizedTest
   @CsvSource({"0, true", "95, false"})
   void allowsTheOnlyWriterWithRowsMoreTimeOnAnOverloadedMachine(
       int foreignCpuPercent, boolean expectedExclusion) {
