@@ -1,6 +1,9 @@
 package io.epochlog.benchmarks.headroom;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Iterables;
+import com.google.common.io.Resources;
 import io.epochlog.cli.Main;
 import io.epochlog.cli.bench.CheckpointHistory;
 import io.epochlog.cli.bench.Latencies;
@@ -10,6 +13,7 @@ import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.cli.common.BaseCommand;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.core.id.NodeId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.common.Formats;
@@ -25,9 +29,9 @@ import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -87,6 +91,14 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   @Option(names = "--failovers", paramLabel = "N", description = "How often to kill the leader.")
   int failoverCount = 3;
 
+  @Option(
+      names = "--coordinator-cores",
+      paramLabel = "CORE",
+      split = ",",
+      description =
+          "Pin each coordinator to one of these cores, with a small machine's JVM options.")
+  List<Integer> coordinatorCoreIndexes = new ArrayList<>();
+
   @Option(names = "--base-port", paramLabel = "PORT", description = "By default a free range.")
   @Nullable Integer basePort;
 
@@ -121,6 +133,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
         new TemporaryCluster(null, "epochlog-headroom-", this::printNotice)) {
       LocalClusterOptions options =
           new LocalClusterOptions().setNodeCount(Role.BLOB, 3).setNodeCount(Role.WORKER, 1);
+      pinCoordinators(options);
       LocalCluster cluster =
           temporary.startCluster(basePort == null ? options : options.setBasePort(basePort));
       // Only their credentials are used.
@@ -142,8 +155,26 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
         for (int i = 0; i < failoverCount; i++) {
           measureFailover(admin, cluster);
         }
+        // This runs last, because the pause of the class histogram can exceed the election timeout.
+        long heapBytes = cluster.getNode(admin.getStatus().getLeader()).measureLiveHeapBytes();
+        printText("live heap of the leader %s%n".formatted(Formats.formatBytes(heapBytes)));
       }
       temporary.markSucceeded();
+    }
+  }
+
+  private void pinCoordinators(LocalClusterOptions options) throws IOException {
+    if (coordinatorCoreIndexes.isEmpty()) {
+      return;
+    }
+    options.setNodeCount(Role.COORDINATOR, coordinatorCoreIndexes.size());
+    for (int index = 0; index < coordinatorCoreIndexes.size(); index++) {
+      options.pinNode(new NodeId("coordinator-" + index), coordinatorCoreIndexes.get(index));
+    }
+    for (String fileName : List.of("few-cores.options", "resident-heap.options")) {
+      Resources.readLines(Resources.getResource(LocalNode.class, fileName), UTF_8).stream()
+          .filter(line -> line.startsWith("-"))
+          .forEach(option -> options.addJvmOptions(Role.COORDINATOR, option));
     }
   }
 
@@ -253,13 +284,6 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
                 getCpuTime(process).minus(leaderStartCpuTime).toNanos() / elapsedNanos,
                 getCpuTime(ProcessHandle.current()).minus(generatorStartCpuTime).toNanos()
                     / elapsedNanos));
-    try {
-      printText(
-          "%s: live heap of the leader %s%n"
-              .formatted(period, Formats.formatBytes(leader.measureLiveHeapBytes())));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
   }
 
   private void measureCheckpoints(AdminClient admin, String period) {

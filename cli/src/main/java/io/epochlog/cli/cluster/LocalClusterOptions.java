@@ -1,5 +1,6 @@
 package io.epochlog.cli.cluster;
 
+import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.tls.Role;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -17,6 +18,7 @@ public final class LocalClusterOptions {
   private final Map<Role, Integer> nodeCounts = new EnumMap<>(Role.class);
   private final Map<Role, List<String>> jvmOptions = new EnumMap<>(Role.class);
   private final Map<String, String> environment = new LinkedHashMap<>();
+  private final Map<NodeId, Integer> coreIndexes = new LinkedHashMap<>();
   private @Nullable Integer basePort;
   private int zoneCount;
   private boolean plaintext;
@@ -68,6 +70,12 @@ public final class LocalClusterOptions {
     return this;
   }
 
+  /** Starts the node {@code nodeId} with {@code taskset}, on the core {@code coreIndex} only. */
+  public LocalClusterOptions pinNode(NodeId nodeId, int coreIndex) {
+    coreIndexes.put(nodeId, coreIndex);
+    return this;
+  }
+
   /** Adds a variable to the environment that the nodes inherit. */
   public LocalClusterOptions setEnvironmentVariable(String name, String value) {
     environment.put(name, value);
@@ -76,6 +84,10 @@ public final class LocalClusterOptions {
 
   Optional<Integer> findNodeCount(Role role) {
     return Optional.ofNullable(nodeCounts.get(role));
+  }
+
+  Optional<Integer> findCoreIndex(NodeId nodeId) {
+    return Optional.ofNullable(coreIndexes.get(nodeId));
   }
 
   Optional<Integer> findBasePort() {

@@ -258,6 +258,9 @@ public final class LocalNode {
       // A child is no process group leader, so setsid execs without a fork and keeps the pid.
       command.add(SETSID.toString());
     }
+    options
+        .findCoreIndex(getId())
+        .ifPresent(coreIndex -> command.addAll(List.of("taskset", "-c", coreIndex.toString())));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + writeArgumentFile());
     Splitter.on(CharMatcher.whitespace())
