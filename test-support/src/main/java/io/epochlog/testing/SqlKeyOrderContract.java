@@ -299,6 +299,17 @@ public abstract class SqlKeyOrderContract {
     assertStops(() -> first.commitRow(INSERT, "shared", 2, 4));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"INSERT", "DELETE"})
+  void stopsAtAMovedKeyThatALaterJobHasWritten(Operation operation) throws Exception {
+    Job first = createJob(TableKind.CREATED_BY_SINK);
+    first.commitRow(INSERT, "shared", 0, 5);
+    new Job(getConnectionOptions()).commitRow(operation, "shared", 2, 1);
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to", () -> assertStops(() -> first.commitRow(INSERT, "shared", 1, 4)));
+  }
+
   @Test
   void passesTheRowsOfALaterJobWithAnotherMode() throws Exception {
     Job first = createJob(TableKind.CREATED_BY_SINK);

@@ -14,9 +14,11 @@ import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.jobs.JobAdmin;
 import io.epochlog.jobs.jobfile.JobFileParser;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -193,6 +195,33 @@ final class LogFixture implements AutoCloseable {
 
   void changeJob(ChangeJobRequest.Builder change) {
     admin.changeJob(change.build());
+  }
+
+  /** Replaces {@code oldText} in the job's file, and runs {@code job update}. */
+  void updateJob(String name, String oldText, String newText) throws IOException {
+    Path file = getDirectory().resolve(name + ".yaml");
+    assertThat(file).content().contains(oldText);
+    Files.writeString(file, Files.readString(file).replace(oldText, newText));
+    new JobAdmin(admin, ConnectorRegistry.load(), System.err::println)
+        .updateJob(file, /* dryRun= */ false, /* allowsReplay= */ false);
+  }
+
+  /** Requests the first rewind of a sink. */
+  void rewindSink(String name, String sinkName) {
+    admin.rewindSink(
+        RewindSinkRequest.newBuilder()
+            .setJobName(name)
+            .setSinkName(sinkName)
+            .setRewindNumber(1)
+            .build());
+  }
+
+  void executeSql(String name, String sql) throws SQLException {
+    SinkDatabase database = getDatabase(name);
+    try (Connection connection = database.openConnection(database.urls().get(0));
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(sql);
+    }
   }
 
   LocalNode getNode(String nodeId) {

@@ -8,6 +8,7 @@ import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -78,6 +79,9 @@ class PipelineModelIT {
               .computeIfAbsent("{\"id\":%d}".formatted(id), key -> new ArrayList<>())
               .add("{\"id\":%d,\"total\":%d}".formatted(id, 2 * sum));
         }
+        long backupTotal = phase == 1 ? createBackup(sums) : 0;
+        // Read before the Flink jobs start, because they can finish the phase within 2 s.
+        long startRowCount = fixture.getJob(doubles).getSavedRows();
         Map<String, JobClient> jobsByName =
             Map.of(
                 "first",
@@ -97,7 +101,10 @@ class PipelineModelIT {
                         doubles,
                         endIndex,
                         "SELECT id, inject_fault('second', 2 * total) FROM sums"));
-        injectFaults(phase, doubles, kafka);
+        injectFaults(phase, doubles, startRowCount, kafka);
+        if (phase == 1) {
+          rewindAndUpdateJob(sums, backupTotal);
+        }
         // An update has two rows.
         long savedRowCount = 2 * endIndex - expectedSums.size();
         boolean isLast = phase == PHASE_COUNT - 1;
@@ -126,10 +133,33 @@ class PipelineModelIT {
     }
   }
 
+  /** Returns the total of all groups in the backup. */
+  private long createBackup(String jobName) throws SQLException {
+    fixture.waitForJob(jobName, job -> job.getSinks(0).getBacklogRows() == 0);
+    fixture.executeSql(jobName, "backup to " + fixture.getDirectory().resolve("backup.db"));
+    return queryTotal(jobName);
+  }
+
+  /** Removes the grouped sink's commits since the backup, while both Flink jobs run. */
+  private void rewindAndUpdateJob(String jobName, long backupTotal) throws Exception {
+    await().atMost(Duration.ofMinutes(2)).until(() -> queryTotal(jobName) > backupTotal);
+    LocalNode worker = fixture.getNode("worker-0");
+    worker.killProcess();
+    fixture.executeSql(jobName, "restore from " + fixture.getDirectory().resolve("backup.db"));
+    assertThat(queryTotal(jobName)).isEqualTo(backupTotal);
+    fixture.rewindSink(jobName, "local");
+    worker.startProcess();
+    fixture.updateJob(jobName, "table: sums,", "table: sums, retractions: trust,");
+  }
+
+  private long queryTotal(String jobName) throws SQLException {
+    return fixture.queryValues(jobName, "SELECT sum(total) FROM sums").get(0);
+  }
+
   /** Fails a task of each Flink job, and kills the worker and one more server. */
-  private void injectFaults(int phase, String outputJob, KafkaCluster kafka) throws IOException {
-    long faultRowCount =
-        fixture.getJob(outputJob).getSavedRows() + random.nextInt(PHASE_ROW_COUNT / 4);
+  private void injectFaults(int phase, String outputJob, long startRowCount, KafkaCluster kafka)
+      throws IOException {
+    long faultRowCount = startRowCount + random.nextInt(PHASE_ROW_COUNT / 4);
     fixture.waitForJob(outputJob, job -> job.getSavedRows() > faultRowCount);
     List<LocalNode> nodes = new ArrayList<>(List.of(fixture.getNode("worker-0")));
     if (phase == 1) {

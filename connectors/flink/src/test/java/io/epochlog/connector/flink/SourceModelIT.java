@@ -73,6 +73,11 @@ class SourceModelIT {
     for (int parallelism : new int[] {2, 3, 1}) {
       JobClient job = startJob(parallelism);
       waitForRows(job, getSeenRowCount() + 2000 + random.nextInt(3000));
+      if (parallelism == 3) {
+        // A new column ends the readers within an epoch.
+        fixture.updateJob(jobName, "type: int64}]}", "type: int64}, {name: note, type: string}]}");
+        assertThat(fixture.getJob(jobName).getSpec().getSchema().getColumnsCount()).isEqualTo(3);
+      }
       // Each subtask is a failover region, so the others continue.
       FAILS_NEXT_ROW.set(true);
       waitForRows(job, getSeenRowCount() + 4000 + random.nextInt(3000));

@@ -2,19 +2,29 @@ package io.epochlog.connector.kafka.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SinkDriver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
@@ -29,9 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 class OmittedMarkerTest {
   @Test
   void writesALetterOnceAfterAnAbortWithoutALeader(@TempDir Path directory) throws Exception {
-    KafkaCluster.Options clusterOptions =
-        KafkaCluster.Options.createForTests(List.of(), Map.of("offsets.topic.num.partitions", "1"));
-    try (KafkaCluster cluster = KafkaCluster.startNew(directory, clusterOptions);
+    try (KafkaCluster cluster = startCluster(directory);
         KafkaTopic topic = new KafkaTopic(cluster, 1);
         KafkaTopic letters = new KafkaTopic(cluster, 1)) {
       ConnectorOptions options =
@@ -61,16 +69,79 @@ class OmittedMarkerTest {
     }
   }
 
+  @Test
+  void sinkStopsAtTheOmittedMarkerOfItsPredecessor(@TempDir Path directory) throws Exception {
+    try (KafkaCluster cluster = startCluster(directory);
+        KafkaTopic topic = new KafkaTopic(cluster, 1)) {
+      FakeCatalog.FakeJob job =
+          new FakeCatalog()
+              .submitJob(
+                  new Schema(List.of(new Column("id", ColumnType.parse("int64"))), List.of("id")),
+                  "split")
+              .addSink(
+                  ConnectorOptions.create("kafka", directory)
+                      .withOption("bootstrap_servers", topic.getServers())
+                      .withOption("topic", topic.getName()));
+      try (SinkDriver interrupted = job.createDriver(0);
+          SinkDriver successor = job.createDriver(0)) {
+        // This creates the internal topics, while broker 0 is the only one.
+        interrupted.claimVnodes();
+        interrupted.addRow(0, 1).commitRows();
+        try (var _ = cluster.addProxiedBroker();
+            Admin admin = Admin.create(Map.of("bootstrap.servers", topic.getServers()))) {
+          topic.movePartition(0, 1);
+          interrupted.addRow(0, 2).writeRows();
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .ignoreExceptions()
+              .until(() -> findOpenProducer(admin, topic).isPresent());
+          List<String> transactionalIds =
+              admin.listTransactions().all().get().stream()
+                  .map(TransactionListing::transactionalId)
+                  .toList();
+          runWithoutLeader(
+              cluster,
+              topic,
+              () -> transactionalIds.forEach(id -> startProducer(topic, id).close()));
+
+          assertThatExceptionOfType(SinkException.class)
+              .isThrownBy(successor::claimVnodes)
+              .withMessageContaining("lack the marker of an ended transaction")
+              .matches(error -> error.getKind() == SinkException.Kind.REJECTED);
+          abortHangingTransaction(topic);
+          assertThat(topic.readRecords())
+              .extracting(ConsumerRecord::value)
+              .containsExactly("{\"id\":1}");
+        }
+      }
+    }
+  }
+
+  private static KafkaCluster startCluster(Path directory) throws Exception {
+    return KafkaCluster.startNew(
+        directory,
+        KafkaCluster.Options.createForTests(
+            List.of(), Map.of("offsets.topic.num.partitions", "1")));
+  }
+
+  private static Optional<ProducerState> findOpenProducer(Admin admin, KafkaTopic topic)
+      throws Exception {
+    TopicPartition partition = new TopicPartition(topic.getName(), 0);
+    return admin
+        .describeProducers(List.of(partition))
+        .partitionResult(partition)
+        .get()
+        .activeProducers()
+        .stream()
+        .filter(producer -> producer.currentTransactionStartOffset().isPresent())
+        .findFirst();
+  }
+
   /** Does what {@code kafka-transactions.sh abort} does. */
   private static void abortHangingTransaction(KafkaTopic letters) throws Exception {
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", letters.getServers()))) {
       TopicPartition partition = new TopicPartition(letters.getName(), 0);
-      var state = admin.describeProducers(List.of(partition)).partitionResult(partition).get();
-      var producer =
-          state.activeProducers().stream()
-              .filter(candidate -> candidate.currentTransactionStartOffset().isPresent())
-              .findFirst()
-              .orElseThrow();
+      ProducerState producer = findOpenProducer(admin, letters).orElseThrow();
       admin
           .abortTransaction(
               new AbortTransactionSpec(
@@ -90,12 +161,16 @@ class OmittedMarkerTest {
     interrupted.beginTransaction();
     interrupted.send(letters.createRecord(0, null, "invalid")).get();
     interrupted.close(Duration.ZERO);
-    cluster.getBrokerProcess(1).destroyForcibly();
-    waitForLeaderCount(letters, 0);
+    runWithoutLeader(cluster, letters, () -> startProducer(letters, transactionalId).close());
+  }
 
-    startProducer(letters, transactionalId).close();
+  private static void runWithoutLeader(KafkaCluster cluster, KafkaTopic topic, Runnable action)
+      throws Exception {
+    cluster.getBrokerProcess(1).destroyForcibly();
+    waitForLeaderCount(topic, 0);
+    action.run();
     cluster.startBroker(1);
-    waitForLeaderCount(letters, 1);
+    waitForLeaderCount(topic, 1);
   }
 
   private static KafkaProducer<String, String> startProducer(
