@@ -28,7 +28,7 @@ class StoredFormatIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void drainsAClusterOfFormatVersion(int version) throws IOException, SQLException {
     StoredCluster.copyFiles(Path.of("stored-formats/version-" + version), directory);
     try (LocalCluster cluster = StoredCluster.startCluster(directory);

@@ -29,7 +29,7 @@ class StoredSavepointIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void deliversTheBacklogAndTheStagedRowsOfFormatVersion(int version) throws Exception {
     FileUtils.copyDirectory(new File("stored-formats/version-" + version), directory.toFile());
     try (LocalCluster cluster = StoredFlinkJob.startCluster(directory);
