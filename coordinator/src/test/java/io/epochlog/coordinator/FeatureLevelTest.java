@@ -9,6 +9,7 @@ import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.NodeVersion;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -32,8 +33,10 @@ class FeatureLevelTest {
   @Test
   void newClusterStartsAtTheHighestLevelThatEveryCoordinatorSupports() {
     assertThat(coordinator.getStatus().getFeatureLevel()).isEqualTo(V0_3.getNumber());
-    assertThat(new ScriptedCoordinator(job -> job).getStatus().getFeatureLevel())
+    assertThat(new ScriptedCoordinator(V0_4, sink -> sink).getStatus().getFeatureLevel())
         .isEqualTo(V0_4.getNumber());
+    assertThat(new ScriptedCoordinator(job -> job).getStatus().getFeatureLevel())
+        .isEqualTo(FeatureLevel.LATEST.getNumber());
   }
 
   @Test

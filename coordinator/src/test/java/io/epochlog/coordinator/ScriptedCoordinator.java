@@ -135,7 +135,7 @@ final class ScriptedCoordinator {
       long metadataLimitBytes,
       FeatureLevel level) {
     if (level != FeatureLevel.LATEST) {
-      log.setFollowerVersion(NodeVersions.resolveVersion(NodeVersion.getDefaultInstance()));
+      log.setFollowerVersion(NodeVersions.createVersion(level + ".0", FeatureLevel.OLDEST, level));
     }
     CoordinatorOptions defaults = CoordinatorOptions.DEFAULTS;
     CoordinatorOptions options =

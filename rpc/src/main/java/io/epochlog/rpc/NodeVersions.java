@@ -7,7 +7,7 @@ import io.epochlog.rpc.proto.NodeVersion;
 public final class NodeVersions {
   /** The version of this process. */
   public static final NodeVersion CURRENT =
-      createVersion("0.4.0", FeatureLevel.OLDEST, FeatureLevel.LATEST);
+      createVersion("0.5.0", FeatureLevel.OLDEST, FeatureLevel.LATEST);
 
   /** The only release that passes the handshake and advertises no version. */
   private static final NodeVersion UNADVERTISED =
@@ -26,7 +26,8 @@ public final class NodeVersions {
         && level.getNumber() <= version.getMaxFeatureLevel();
   }
 
-  private static NodeVersion createVersion(String release, FeatureLevel min, FeatureLevel max) {
+  /** Returns the version that {@code release} advertises. */
+  public static NodeVersion createVersion(String release, FeatureLevel min, FeatureLevel max) {
     return NodeVersion.newBuilder()
         .setRelease(release)
         .setMinFeatureLevel(min.getNumber())

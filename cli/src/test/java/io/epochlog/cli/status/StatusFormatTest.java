@@ -65,14 +65,14 @@ class StatusFormatTest {
   @Test
   void showsTheFeatureLevelAndTheVersionOfEachNode() {
     GetStatusResponse.Builder status =
-        createOutageStatus().setFeatureLevel(FeatureLevel.V0_4.getNumber());
+        createOutageStatus().setFeatureLevel(FeatureLevel.V0_5.getNumber());
     status.getNodesBuilder(0).getVersionBuilder().setRelease("0.3.0");
-    status.getNodesBuilder(1).getVersionBuilder().setRelease("0.4.0");
+    status.getNodesBuilder(1).getVersionBuilder().setRelease("0.5.0");
 
     assertThat(StatusText.formatStatus(status.build()))
-        .contains("0.3.0 on 1/2, 0.4.0 on 1/2 nodes; feature level 0.4\n", "blob-0  down   0.3.0");
+        .contains("0.3.0 on 1/2, 0.5.0 on 1/2 nodes; feature level 0.5\n", "blob-0  down   0.3.0");
     assertThat(StatusJson.formatStatus(status.build()))
-        .contains("\"feature_level\":\"0.4\"", "\"version\":\"0.3.0\"", "\"version\":\"0.4.0\"");
+        .contains("\"feature_level\":\"0.5\"", "\"version\":\"0.3.0\"", "\"version\":\"0.5.0\"");
   }
 
   @Test

@@ -315,10 +315,11 @@ final class ClusterController {
   private void initializeMetadata() {
     if (term.getState().getMetadataId().isEmpty() && !initializing) {
       initializing = true;
-      if (featureLevels.canStartAtLatestLevel()) {
+      FeatureLevel level = featureLevels.chooseInitialLevel();
+      if (level != FeatureLevel.OLDEST) {
         // Both commands share one log entry.
         backgroundCommands.deferCommand(
-            Command.newBuilder().setRaiseFeatureLevel(FeatureLevel.LATEST.getNumber()));
+            Command.newBuilder().setRaiseFeatureLevel(level.getNumber()));
       }
       String id = new UUID(term.getRandom().nextLong(), term.getRandom().nextLong()).toString();
       backgroundCommands

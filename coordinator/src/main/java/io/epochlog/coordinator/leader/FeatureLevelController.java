@@ -55,12 +55,15 @@ final class FeatureLevelController {
   }
 
   /**
-   * Returns whether a new cluster can start at the latest level. A member joins a new group only
+   * Returns the highest level that every coordinator supports, for a new cluster. A member joins a new group only
    * after every peer has answered it, so the first leader has their versions.
    */
-  boolean canStartAtLatestLevel() {
-    return term.getLog().getMemberStatuses().stream()
-        .allMatch(member -> NodeVersions.supportsLevel(member.getVersion(), FeatureLevel.LATEST));
+  FeatureLevel chooseInitialLevel() {
+    return FeatureLevel.fromNumber(
+        term.getLog().getMemberStatuses().stream()
+            .mapToInt(member -> member.getVersion().getMaxFeatureLevel())
+            .min()
+            .orElse(FeatureLevel.LATEST.getNumber()));
   }
 
   /** Refuses to raise the level to {@code levelNumber} unless all {@code nodes} support it. */

@@ -21,19 +21,30 @@ final class FeatureLevelUpgrade {
         "a log entry raises the feature level to number %s of a later release; upgrade this coordinator",
         levelNumber);
     FeatureLevel level = FeatureLevel.fromNumber(levelNumber);
-    if (!state.getFeatureLevel().isAtLeast(level)) {
-      state.setFeatureLevel(level);
-      state.getLogs().forEach(this::upgradeLog);
+    FeatureLevel previousLevel = state.getFeatureLevel();
+    if (previousLevel.isAtLeast(level)) {
+      return;
+    }
+    state.setFeatureLevel(level);
+    for (LogState log : state.getLogs()) {
+      if (!previousLevel.isAtLeast(FeatureLevel.V0_4)) {
+        upgradeLogFromLevel03(log);
+      }
+      endGenerations(log);
+    }
+  }
+
+  private void upgradeLogFromLevel03(LogState log) {
+    OrderBarriers.prepareChecks(log);
+    if (!log.getSpec().hasSource()) {
+      new ExternalLog(log, state).exemptEarlierKeyMapping();
     }
   }
 
   /** A source or a sink keeps the level at which it was created, so each is created again. */
-  private void upgradeLog(LogState log) {
-    OrderBarriers.prepareChecks(log);
+  private static void endGenerations(LogState log) {
     if (log.getSpec().hasSource()) {
       log.getWriters().endGeneration();
-    } else {
-      new ExternalLog(log, state).exemptEarlierKeyMapping();
     }
     log.getSinks().forEach(sink -> sink.getReaders().endGeneration());
   }

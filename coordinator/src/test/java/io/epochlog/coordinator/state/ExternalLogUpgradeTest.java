@@ -53,6 +53,25 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
     assertThat(getExternalLog().getSpec().getOrderBarrierEpochsList()).containsExactly(1L);
   }
 
+  @Test
+  void laterRaiseDoesNotExemptALogWhoseKeyMappingsAreChecked() {
+    raiseFeatureLevel(FeatureLevel.V0_4);
+    openWriterOfShardedJob();
+
+    raiseFeatureLevel(FeatureLevel.V0_5);
+
+    assertThat(getChains().getKeyMappings().getIsExempt()).isFalse();
+  }
+
+  @Test
+  void raiseOverSeveralLevelsExemptsALogOfTheOldestLevel() {
+    openWriterOfShardedJob();
+
+    raiseFeatureLevel(FeatureLevel.V0_5);
+
+    assertThat(getChains().getKeyMappings().getIsExempt()).isTrue();
+  }
+
   private void openWriterOfShardedJob() {
     NewSink.Builder sink = createSink(new UUID(7, 2).toString());
     sink.getSpecBuilder().setShardCount(2).setMaxConnections(2).addInputRequirements("KEY_ORDER");

@@ -8,6 +8,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.core.feature.FeatureLevel;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -103,7 +104,9 @@ record StoredRaftLog(List<Step> steps, ByteString finalSnapshot) {
       int remainingBytes = MAX_LOG_BYTES;
       Command command;
       while ((command = Command.parseDelimitedFrom(input)) != null
-          && command.getSerializedSize() <= remainingBytes) {
+          && command.getSerializedSize() <= remainingBytes
+          // A test applies a later release's level, at which the state machine throws.
+          && command.getRaiseFeatureLevel() <= FeatureLevel.LATEST.getNumber()) {
         remainingBytes -= command.getSerializedSize();
         commands.add(command);
       }

@@ -16,22 +16,25 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Until the feature level is raised, this release and the previous one apply the same log. A
+ * Until the feature level is raised, this release and an earlier one apply the same log. A
  * failure means that a change of the state machine does not check {@link
  * ClusterState#getFeatureLevel}.
  */
+@ParameterizedClass
+@CsvSource({"3, 31"})
 class StoredRaftLogTest {
-  private static final int PREVIOUS_COMMAND_KIND_COUNT = 31;
+  private final List<StoredRaftLog> storedLogs;
+  private final int commandKindCount;
 
-  private static List<StoredRaftLog> storedLogs;
-
-  @BeforeAll
-  static void readLogs() throws IOException {
-    storedLogs = StoredRaftLog.readLogs(Path.of("stored-formats/version-3/raft-logs.zst"));
+  StoredRaftLogTest(int formatVersion, int commandKindCount) throws IOException {
+    storedLogs =
+        StoredRaftLog.readLogs(Path.of("stored-formats/version-" + formatVersion, "raft-logs.zst"));
+    this.commandKindCount = commandKindCount;
   }
 
   @Test
@@ -67,10 +70,10 @@ class StoredRaftLogTest {
                 .filter(step -> !step.result().hasError())
                 .map(step -> step.command().getBodyCase())
                 .distinct())
-        .hasSize(PREVIOUS_COMMAND_KIND_COUNT);
+        .hasSize(commandKindCount);
   }
 
-  private static String describeDivergence(StoredRaftLog expected, StoredRaftLog actual, int index)
+  private String describeDivergence(StoredRaftLog expected, StoredRaftLog actual, int index)
       throws IOException {
     Multiset<String> expectedLines = formatSnapshot(expected.finalSnapshot());
     Multiset<String> actualLines = formatSnapshot(actual.finalSnapshot());

@@ -48,10 +48,9 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
   public void observeAppliedCommand(Command command) {
     switch (command.getBodyCase()) {
       case RAISE_FEATURE_LEVEL -> {
-        world.recordCoverage(Coverage.UPGRADE_FINALIZED);
-        Set<String> nodeIds = new HashSet<>(world.getReleases().getNeverUpgradedNodeIds());
-        nodeIds.removeIf(nodeId -> !isRegistered(nodeId));
-        require(nodeIds.isEmpty(), "the level has risen before the upgrade of %s", nodeIds);
+        if (FeatureLevel.fromNumber(command.getRaiseFeatureLevel()) != getPreviousLevel()) {
+          checkFinalization();
+        }
       }
       case COMMIT_CHECKPOINT ->
           checkGeneration(identifyGeneration(command.getCommitCheckpoint().getPhase()));
@@ -65,6 +64,17 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
     }
   }
 
+  private void checkFinalization() {
+    world.recordCoverage(Coverage.UPGRADE_FINALIZED);
+    Set<String> nodeIds = new HashSet<>(world.getReleases().getNeverUpgradedNodeIds());
+    nodeIds.removeIf(nodeId -> !isRegistered(nodeId));
+    require(nodeIds.isEmpty(), "the level has risen before the upgrade of %s", nodeIds);
+  }
+
+  private FeatureLevel getPreviousLevel() {
+    return world.getReleases().getPreviousLevel();
+  }
+
   private boolean isRegistered(String nodeId) {
     return nodeId.startsWith("coordinator-")
         || world.getMetadata().getWorkers().containsKey(nodeId)
@@ -72,7 +82,7 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
   }
 
   private void checkAssignment(WorkerIdentity worker, PhaseId startPhase, int levelNumber) {
-    if (FeatureLevel.fromNumber(levelNumber) == FeatureLevel.OLDEST) {
+    if (FeatureLevel.fromNumber(levelNumber) == getPreviousLevel()) {
       previousLevelGenerations.add(identifyGeneration(startPhase));
     } else {
       require(
@@ -85,7 +95,7 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
 
   private void checkGeneration(GenerationId generation) {
     require(
-        world.getMetadata().getFeatureLevel() == FeatureLevel.OLDEST
+        world.getMetadata().getFeatureLevel() == getPreviousLevel()
             || !previousLevelGenerations.contains(generation),
         "%s has started at the previous level, and is still active",
         generation);

@@ -14,7 +14,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The release of each node. One of the previous release runs this code, and advertises no version.
+ * The release of each node. One of the previous release runs this code, and advertises the version of that release.
  */
 public final class NodeReleases {
   private record ProcessId(String nodeId, long incarnation) {}
@@ -24,6 +24,16 @@ public final class NodeReleases {
   private final Set<String> installedNodeIds = new HashSet<>();
   private final Map<ProcessId, Boolean> isPreviousByProcess = new HashMap<>();
   private List<String> coordinatorIds = List.of();
+  private FeatureLevel previousLevel = FeatureLevel.OLDEST;
+
+  /** Returns the highest level of the previous release. */
+  public FeatureLevel getPreviousLevel() {
+    return previousLevel;
+  }
+
+  public void setPreviousLevel(FeatureLevel previousLevel) {
+    this.previousLevel = previousLevel;
+  }
 
   /**
    * Installs the release whose highest level is {@code maxLevel}, and returns whether that is a
@@ -66,7 +76,7 @@ public final class NodeReleases {
             request.getPollAssignments().getWorker().getNodeId(),
             request.getPollAssignments().getWorker().getIncarnation())) {
       return request.toBuilder()
-          .setPollAssignments(request.getPollAssignments().toBuilder().clearNodeVersion())
+          .setPollAssignments(request.getPollAssignments().toBuilder().setNodeVersion(getPreviousVersion()))
           .build();
     }
     if (request.hasBlobHeartbeat()
@@ -74,14 +84,21 @@ public final class NodeReleases {
             request.getBlobHeartbeat().getNode().getNodeId(),
             request.getBlobHeartbeat().getIncarnation())) {
       return request.toBuilder()
-          .setBlobHeartbeat(request.getBlobHeartbeat().toBuilder().clearNodeVersion())
+          .setBlobHeartbeat(request.getBlobHeartbeat().toBuilder().setNodeVersion(getPreviousVersion()))
           .build();
     }
     return request;
   }
 
+  /** Release 0.3.0 advertises no version. */
+  private NodeVersion getPreviousVersion() {
+    return previousLevel == FeatureLevel.V0_3
+        ? NodeVersion.getDefaultInstance()
+        : NodeVersions.createVersion(previousLevel + ".0", FeatureLevel.OLDEST, previousLevel);
+  }
+
   List<NodeStatus> describeCoordinators() {
-    NodeVersion previous = NodeVersions.resolveVersion(NodeVersion.getDefaultInstance());
+    NodeVersion previous = NodeVersions.resolveVersion(getPreviousVersion());
     return coordinatorIds.stream()
         .map(
             nodeId ->

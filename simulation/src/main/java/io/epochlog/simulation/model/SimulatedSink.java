@@ -88,7 +88,7 @@ public final class SimulatedSink {
     comparesCommitCounts = world.getDraws().drawChance(0.5);
     shardCount = world.getDraws().drawChance(0.2) ? Math.min(2, job.getVnodeCount()) : 1;
     boolean mayHaveQuery =
-        !isCoordinated() && world.getMetadata().getFeatureLevel() == FeatureLevel.LATEST;
+        !isCoordinated() && world.getMetadata().getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
     // Half of the random ids select a query.
     SimulatedQuery candidate = combinesRows() ? SimulatedQuery.GROUPED : SimulatedQuery.FILTERED;
     query = mayHaveQuery && (id.hashCode() & 4) == 0 ? candidate : SimulatedQuery.NONE;

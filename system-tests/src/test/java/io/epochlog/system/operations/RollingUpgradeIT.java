@@ -62,6 +62,15 @@ class RollingUpgradeIT {
 
   RollingUpgradeIT() throws IOException {}
 
+  /** Returns the highest level of the release from which the cluster is upgraded. */
+  FeatureLevel getPreviousLevel() {
+    return FeatureLevel.V0_4;
+  }
+
+  private String getPreviousVersion() {
+    return getPreviousLevel() + ".0";
+  }
+
   @BeforeEach
   void replaceTheClusterWithOneOfThePreviousRelease() throws IOException {
     cluster.getCluster().killNodes();
@@ -70,7 +79,7 @@ class RollingUpgradeIT {
         MoreFiles.deleteRecursively(node.getDataDirectory());
       }
     }
-    previous = PreviousRelease.buildRelease(cluster.getCluster().getClientConfigFile().getParent());
+    previous = PreviousRelease.buildRelease(getPreviousVersion(), cluster.getCluster().getClientConfigFile().getParent());
     previous.runCommand("cluster", "up", "--dir", previous.clusterDirectory().toString());
   }
 
@@ -96,12 +105,12 @@ class RollingUpgradeIT {
         Files.writeString(directory.resolve("embedded.yaml"), EMBEDDED_JOB).toString());
     Process embeddedWriter = previous.startEmbeddedWriter();
     childProcesses.add(embeddedWriter);
-    assertFinalizationIsRefused("runs release 0.3.0");
+    assertFinalizationIsRefused("runs release " + getPreviousVersion());
 
     killALeaderOfEachRelease();
     upgradeNodes(Role.COORDINATOR);
     upgradeNodes(Role.BLOB);
-    assertFinalizationIsRefused("Upgrade these nodes: worker-0 (0.3.0), worker-1 (0.3.0)");
+    assertFinalizationIsRefused("Upgrade these nodes: worker-0 (%1$s), worker-1 (%1$s)".formatted(getPreviousVersion()));
     upgradeNodes(Role.WORKER);
 
     for (LocalNode node : cluster.getCluster().getNodes().reversed()) {
@@ -114,9 +123,9 @@ class RollingUpgradeIT {
     for (Role role : List.of(Role.COORDINATOR, Role.BLOB, Role.WORKER)) {
       upgradeNodes(role);
     }
-    assertThat(cluster.getAdmin().getFeatureLevel()).isEqualTo(FeatureLevel.V0_3);
+    assertThat(cluster.getAdmin().getFeatureLevel()).isEqualTo(getPreviousLevel());
     cluster.runCommand("cluster", "finalize-upgrade");
-    assertThat(cluster.runCommand("status")).contains("0.4.0 on 9/9 nodes; feature level 0.4");
+    assertThat(cluster.runCommand("status")).contains("0.5.0 on 9/9 nodes; feature level 0.5");
     waitForProgress();
     assertPreviousReleaseIsRefused();
 
@@ -155,7 +164,7 @@ class RollingUpgradeIT {
       LocalNode node = cluster.getCluster().getNode(nodeId);
       node.stopProcess();
       previous.startNode(nodeId);
-      String refusal = nodeId + " runs release 0.3.0, which does not support";
+      String refusal = "%s runs release %s, which does not support".formatted(nodeId, getPreviousVersion());
       await()
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(() -> assertThat(node.getLogFile()).content().contains(refusal));
@@ -170,7 +179,7 @@ class RollingUpgradeIT {
     assertThat(childProcesses.getLast().waitFor(2, TimeUnit.MINUTES)).isTrue();
     assertThat(logFile)
         .content()
-        .containsAnyOf("upgrade this coordinator", "snapshot has format version 4");
+        .containsAnyOf("upgrade this coordinator", "snapshot has format version 5");
     upgradeNode(coordinator);
     waitForProgress();
   }
