@@ -25,7 +25,7 @@ An embedded application names its store. A client of the same store has just rea
 
 ## What remains
 
-The library cannot see an application's store. Two applications without store ids, or a store that was rolled back, send the requests of a crash between `createCheckpoint` and the store's write. Requiring an id would break every existing program, and deriving one from the host would refuse each restart in a new container. A savepoint that was moved looks like one that was never completed. Clients of 0.3.0 record no location.
+The library cannot see an application's store. Two applications without store ids, or a store that was rolled back, send the requests of a crash between `createCheckpoint` and the store's write. Requiring an id would break every existing program, and deriving one from the host would refuse each restart in a new container. A savepoint that was moved looked like one that was never completed, until [savepoints were excluded](../bugs/flink/moved-savepoint-loses-rows.md). Clients of 0.3.0 record no location.
 
 ## A failed attempt: a default store id
 

@@ -6,6 +6,7 @@ import static org.apache.flink.runtime.state.filesystem.AbstractFsCheckpointStor
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.flink.configuration.CheckpointingOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.fs.FileStatus;
@@ -20,10 +21,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Locates the {@code _metadata} file of a Flink checkpoint or savepoint. The job manager writes it
- * last, so another submission can restore the checkpoint exactly if that file exists.
+ * last, so no submission can restore a checkpoint that lacks that file.
  */
 final class MetadataFiles {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataFiles.class);
+  private static final Pattern CHECKPOINT_LOCATION =
+      Pattern.compile(".*/" + CHECKPOINT_DIR_PREFIX + "\\d+/" + METADATA_FILE_NAME);
 
   private MetadataFiles() {}
 
@@ -53,11 +56,11 @@ final class MetadataFiles {
   }
 
   /**
-   * Returns true only if {@code location} is such a URI, and the file system that the job manager
-   * used has no such file.
+   * Returns true only if {@code location} is such a URI of a checkpoint, and the file system that
+   * the job manager used has no such file. A savepoint never counts, because its owner may move it.
    */
   static boolean isAbsent(String location) {
-    if (!location.endsWith("/" + METADATA_FILE_NAME)) {
+    if (!CHECKPOINT_LOCATION.matcher(location).matches()) {
       return false;
     }
     try {

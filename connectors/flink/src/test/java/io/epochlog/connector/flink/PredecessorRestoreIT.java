@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.testing.ExpectedFailure;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
-import org.apache.flink.util.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -43,12 +43,18 @@ class PredecessorRestoreIT extends CountingJobFixture {
 
   @Test
   @Tag("oldest-flink")
-  void predecessorOfASavepointWithoutMetadataNeedsNoOption() throws Exception {
+  void predecessorOfAMovedSavepointIsRefused() throws Exception {
     fixture.retainCheckpoints(configuration, jobName);
     List<String> savepoints = takeTwoUncommittedSavepoints();
-    FileUtils.deleteDirectory(Path.of(URI.create(savepoints.get(1))).toFile());
+    Path movedSavepoint =
+        Files.move(
+            Path.of(URI.create(savepoints.get(1))),
+            fixture.getDirectory().resolve(jobName + "-archive"));
 
-    runFromSavepoint(savepoints.get(0), createSink());
+    assertThatThrownBy(() -> runFromSavepoint(savepoints.get(0), createSink()))
+        .rootCause()
+        .hasMessageContaining(savepoints.get(1) + "/_metadata");
+    runFromSavepoint(movedSavepoint.toUri().toString(), createSink());
 
     fixture.assertExactOutput(jobName, 20_000);
   }

@@ -2,7 +2,9 @@ package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -121,6 +123,46 @@ class SqlSinkIT {
     assertTable(1007L);
   }
 
+  /** With an event-time column, Flink adds an operator before the sink's own shuffle. */
+  @Test
+  void sinkParallelismKeepsTheOrderOfAKey() throws Exception {
+    submitJob("{name: created_at, type: timestamp}", "mode: append");
+    configuration.setString("parallelism.default", "1");
+    StreamTableEnvironment tables =
+        createTable(COLUMNS + ", created_at TIMESTAMP_LTZ(3)", ", 'sink.parallelism' = '4'");
+    tables.executeSql(
+        """
+        CREATE TABLE versions (total BIGINT, created_at TIMESTAMP_LTZ(3), WATERMARK FOR created_at AS created_at)
+        WITH ('connector' = 'datagen', 'rows-per-second' = '1000000', 'fields.total.kind' = 'sequence',
+          'fields.total.start' = '1', 'fields.total.end' = '2000')
+        """);
+
+    tables
+        .executeSql("INSERT INTO totals SELECT CAST(7 AS BIGINT), total, created_at FROM versions")
+        .await();
+
+    fixture.waitForJob(jobName, job -> job.getSinks(0).getCommittedRows() == 2000);
+    assertThat(fixture.queryValues(jobName, "SELECT total FROM totals ORDER BY rowid")).isSorted();
+  }
+
+  @Test
+  void errorForInvalidJsonOmitsTheValue() throws Exception {
+    submitJob("{name: details, type: json}", "mode: append");
+    configuration.setString("restart-strategy.type", "none");
+    StreamTableEnvironment tables = createTable(COLUMNS + ", details STRING", "");
+
+    Throwable failure =
+        catchThrowable(
+            () ->
+                tables
+                    .executeSql("INSERT INTO totals VALUES (1, 1, '{\"iban\": DE8937040044}')")
+                    .await());
+
+    assertThat(Throwables.getStackTraceAsString(failure))
+        .contains("a value of column details is not valid JSON")
+        .doesNotContain("DE8937040044");
+  }
+
   @Test
   void storedPlanMustStateWhetherItHasUpdates() throws Exception {
     submitJob(GROUPED);
@@ -160,14 +202,18 @@ class SqlSinkIT {
   }
 
   private void submitJob(String sinkOptions) throws IOException {
+    submitJob("", sinkOptions);
+  }
+
+  private void submitJob(String extraColumn, String sinkOptions) throws IOException {
     jobName =
         fixture.submitJob(
             "1GiB",
             """
-            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]}
+            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}, %s]}
             sinks: [{name: local, type: sqlite, path: %s.db, table: totals, %s}]
             """
-                .formatted(fixture.getNextJobName(), sinkOptions));
+                .formatted(extraColumn, fixture.getNextJobName(), sinkOptions));
   }
 
   private StreamTableEnvironment createTable(String columns, String options) {

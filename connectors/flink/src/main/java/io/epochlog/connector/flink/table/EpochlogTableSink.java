@@ -75,16 +75,14 @@ final class EpochlogTableSink implements DynamicTableSink {
           "the query has updates and job %s has an upsert sink; declare the job's key as the table's PRIMARY KEY, so that Flink orders the changes of each key"
               .formatted(options.get(EpochlogTableFactory.JOB)));
     }
+    // Flink must not learn sink.parallelism. It would apply it to an operator of its own, before
+    // the
+    // sink's shuffle, and spread the rows of a key over that operator's subtasks.
     return new DataStreamSinkProvider() {
       @Override
       public DataStreamSink<?> consumeDataStream(
           ProviderContext provider, DataStream<RowData> input) {
         return addSink(input, hasUpdates);
-      }
-
-      @Override
-      public Optional<Integer> getParallelism() {
-        return options.getOptional(FactoryUtil.SINK_PARALLELISM);
       }
     };
   }
@@ -116,6 +114,9 @@ final class EpochlogTableSink implements DynamicTableSink {
         options
             .getOptional(FactoryUtil.SINK_PARALLELISM)
             .orElse(input.getExecutionEnvironment().getParallelism());
+    options
+        .getOptional(FactoryUtil.SINK_PARALLELISM)
+        .ifPresent(new QueryOperators(input.getTransformation())::preserveOperatorIds);
     if (!hasUpdates || !hasPrimaryKey) {
       return input
           .sinkTo(hasUpdates ? createSink() : createSink().withInsertOnlyInput())

@@ -191,9 +191,9 @@ record TableColumn(
           parser.nextToken() != null && parser.skipChildren().nextToken() == null,
           "a value of column %s is not one JSON value",
           name);
-    } catch (JacksonException failure) {
-      throw new IllegalArgumentException(
-          "a value of column %s is not valid JSON".formatted(name), failure);
+    } catch (JacksonException unused) {
+      // The parser's message quotes the value, so it must not become the cause.
+      throw new IllegalArgumentException("a value of column %s is not valid JSON".formatted(name));
     }
     return text;
   }
