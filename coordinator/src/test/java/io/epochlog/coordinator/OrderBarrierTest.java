@@ -2,68 +2,83 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.rpc.SinkTaskMessages;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.OrderBarriers;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.OpenReaderRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
-import io.epochlog.rpc.proto.ReaderAssignment;
-import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.ReportReaderRequest;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkTaskId;
-import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Collections;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** One vnode has one row in each of the epochs 1 and 2, with an order barrier between them. */
+/** The log has an order barrier after epoch 1, and has one later checkpoint. */
 class OrderBarrierTest {
-  private static final int ROW_BYTES = 100;
-
-  private record SinkTask(SinkTaskId id, VnodeRangeMessage vnodes) {}
-
   private ScriptedCoordinator coordinator;
+  private long headEpoch;
 
   @Test
-  void holdsAKeyedSinkUntilAllVnodesHaveCommittedTheBarrierAlsoAfterARewind() {
-    saveRows("KEY_ORDER");
-    List<SinkTask> sinkTasks = listSinkTasks();
-    sinkTasks.forEach(this::claimEmptyStore);
-    sinkTasks.subList(1, sinkTasks.size()).forEach(sinkTask -> reportCommit(sinkTask, 1));
-    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(1);
-    reportCommit(sinkTasks.getFirst(), 1);
-    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(2);
+  void unshardedSinkWithoutKeyOrderWaits() {
+    createLog(sink -> sink);
 
-    coordinator.call(
-        Request.newBuilder()
-            .setRewindSink(
-                RewindSinkRequest.newBuilder()
-                    .setJobName("job")
-                    .setSinkName("sink")
-                    .setRewindNumber(1)));
-    sinkTasks = listSinkTasks();
-    sinkTasks.subList(1, sinkTasks.size()).forEach(this::claimEmptyStore);
-    assertThat(pollLog(sinkTasks.getLast(), 1))
-        .as("before the first sink task has rewound")
-        .isEqualTo(1);
-    claimEmptyStore(sinkTasks.getFirst());
-    assertThat(pollLog(sinkTasks.getFirst(), 0)).isEqualTo(1);
-    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(1);
-    reportCommit(sinkTasks.getFirst(), 1);
-    assertThat(pollLog(sinkTasks.getLast(), 1)).isEqualTo(2);
+    assertThat(getLastReadableEpoch()).isEqualTo(1);
   }
 
   @Test
-  void holdsNoSinkThatAcceptsAnyOrder() {
-    saveRows("EVERY_RECORD");
+  void shardedSinkWithoutKeyOrderDoesNotWait() {
+    createLog(sink -> sink.setShardCount(2));
 
-    assertThat(pollLog(listSinkTasks().getLast(), 0)).isEqualTo(2);
+    assertThat(getLastReadableEpoch()).isEqualTo(headEpoch);
   }
 
-  private void saveRows(String requirement) {
+  @Test
+  void readerOfAllVnodesDoesNotWait() {
+    createLog(sink -> sink.setConsumer(true));
+
+    assertThat(pollLog(openReader(0, 8), 0).getThroughEpoch()).isEqualTo(headEpoch);
+    assertThat(coordinator.getJob().getSinks(0).getWaitingForList()).isEmpty();
+  }
+
+  @Test
+  void parallelReadersWaitUntilAllHaveCommitted() {
+    createLog(sink -> sink.setConsumer(true));
+    SinkTaskId first = openReader(0, 4);
+    SinkTaskId second = openReader(4, 8);
+
+    commitFirstEpoch(first);
+
+    assertThat(pollLog(first, 0).getLastReadableEpoch()).isEqualTo(1);
+    assertThat(coordinator.getJob().getSinks(0).getWaitingForList())
+        .singleElement()
+        .asString()
+        .contains("[4, 8)", "commit epoch 1");
+
+    commitFirstEpoch(second);
+
+    assertThat(pollLog(first, 0).getLastReadableEpoch()).isEqualTo(headEpoch);
+  }
+
+  /** Its predecessor had all vnodes, and has stored a position without committing it. */
+  @Test
+  void parallelReaderLocatesAStoredPositionBehindTheBarrier() {
+    createLog(sink -> sink.setConsumer(true));
+
+    assertThat(pollLog(openReader(0, 4), headEpoch).getThroughEpoch()).isEqualTo(headEpoch);
+  }
+
+  private void createLog(UnaryOperator<SinkSpec.Builder> customizeSink) {
     coordinator =
-        new ScriptedCoordinator(job -> job, sink -> sink.addInputRequirements(requirement));
-    coordinator.commitBlob(ROW_BYTES);
+        new ScriptedCoordinator(
+            job -> job, sink -> customizeSink.apply(sink.addInputRequirements("EVERY_RECORD")));
+    commitEpoch();
     Request.Builder update = Request.newBuilder();
     update
         .getChangeJobBuilder()
@@ -72,57 +87,63 @@ class OrderBarrierTest {
         .getSettingsBuilder()
         .setJobName("job");
     coordinator.call(update);
-    coordinator.commitBlob(ROW_BYTES);
+    coordinator.runFor(Duration.ofMillis(500));
+    coordinator.reportStart();
+    commitEpoch();
+    headEpoch = coordinator.getJob().getCommittedEpoch();
   }
 
-  private boolean hasRows(int vnode) {
-    return coordinator.getState().getJob("job").getSaved().getSequence(vnode) > 0;
+  private void commitEpoch() {
+    coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+    coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
   }
 
-  /** Returns the sink task with rows first. */
-  private List<SinkTask> listSinkTasks() {
-    coordinator.runFor(Duration.ofMillis(300));
-    List<SinkTask> sinkTasks = new ArrayList<>();
-    for (String nodeId : List.of("worker-0", "worker-1")) {
-      for (ReaderAssignment sinkTask : coordinator.getAssignments(nodeId).getReadersList()) {
-        sinkTasks.add(
-            new SinkTask(
-                ScriptedCoordinator.getSinkTaskId(nodeId, sinkTask),
-                sinkTask.getTruncation().getVnodes()));
-      }
-    }
-    sinkTasks.sort(Comparator.comparing(sinkTask -> !hasRows(sinkTask.vnodes().getStart())));
-    return sinkTasks;
+  private long getLastReadableEpoch() {
+    LogState log = coordinator.getState().getJob("job");
+    return OrderBarriers.getLastReadableEpoch(log, log.getSinks().iterator().next());
   }
 
-  private void claimEmptyStore(SinkTask sinkTask) {
-    ReportSinkTaskRequest.Builder report =
-        ReportSinkTaskRequest.newBuilder().setSinkTask(sinkTask.id());
-    for (int vnode = sinkTask.vnodes().getStart(); vnode < sinkTask.vnodes().getEnd(); vnode++) {
-      report.getClaimBuilder().addNextSequences(0);
-    }
-    coordinator.call(SinkTaskMessages.createReportRequest(report));
+  private SinkTaskId openReader(int startVnode, int endVnode) {
+    WorkerIdentity reader = ScriptedCoordinator.getWorker("reader-" + startVnode);
+    OpenReaderRequest.Builder request =
+        OpenReaderRequest.newBuilder()
+            .setLogId(ScriptedCoordinator.LOG_ID)
+            .setSinkId(ScriptedCoordinator.SINK_ID)
+            .setReader(reader)
+            .setVnodes(VnodeRanges.toMessage(new VnodeRange(startVnode, endVnode)));
+    return SinkTaskId.newBuilder()
+        .setLogId(ScriptedCoordinator.LOG_ID)
+        .setSinkId(ScriptedCoordinator.SINK_ID)
+        .setWorker(reader)
+        .setFirstVnode(startVnode)
+        .setGeneration(
+            coordinator
+                .call(Request.newBuilder().setOpenReader(request))
+                .getOpenReader()
+                .getGeneration())
+        .build();
   }
 
-  private void reportCommit(SinkTask sinkTask, long epoch) {
-    ReportSinkTaskRequest.Builder report =
-        ReportSinkTaskRequest.newBuilder().setSinkTask(sinkTask.id());
-    for (int vnode = sinkTask.vnodes().getStart(); vnode < sinkTask.vnodes().getEnd(); vnode++) {
-      long rowCount = hasRows(vnode) ? epoch : 0;
-      report
-          .getTruncationBuilder()
-          .setVnodes(sinkTask.vnodes())
-          .addEpochs(epoch)
-          .addNextSequences(rowCount)
-          .addStoredBytes(rowCount * ROW_BYTES);
-    }
-    coordinator.call(SinkTaskMessages.createReportRequest(report));
-    coordinator.runFor(Duration.ofMillis(600));
-  }
-
-  private long pollLog(SinkTask sinkTask, long afterEpoch) {
+  private PollLogResponse pollLog(SinkTaskId reader, long skippedEpoch) {
     PollLogRequest.Builder poll =
-        PollLogRequest.newBuilder().setSinkTask(sinkTask.id()).setAfterEpoch(afterEpoch);
-    return coordinator.call(Request.newBuilder().setPollLog(poll)).getPollLog().getThroughEpoch();
+        PollLogRequest.newBuilder()
+            .setSinkTask(reader)
+            .setAfterEpoch(1)
+            .setSkippedEpoch(skippedEpoch);
+    return coordinator.call(Request.newBuilder().setPollLog(poll)).getPollLog();
+  }
+
+  private void commitFirstEpoch(SinkTaskId reader) {
+    VnodeRange vnodes = new VnodeRange(reader.getFirstVnode(), reader.getFirstVnode() + 4);
+    TruncationPoints.Builder points =
+        TruncationPoints.newBuilder()
+            .setVnodes(VnodeRanges.toMessage(vnodes))
+            .addAllEpochs(Collections.nCopies(4, 1L))
+            .addAllNextSequences(Collections.nCopies(4, 0L))
+            .addAllStoredBytes(Collections.nCopies(4, 0L));
+    coordinator.call(
+        Request.newBuilder()
+            .setReportReader(
+                ReportReaderRequest.newBuilder().setSinkTask(reader).setCommit(points)));
   }
 }

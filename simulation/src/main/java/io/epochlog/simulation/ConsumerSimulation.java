@@ -45,12 +45,13 @@ final class ConsumerSimulation implements Observer {
     world.addObserver(new NoInternalErrors(world));
     world.addObserver(this);
     cluster.getHosts().forEach(SimulatedHost::startIfStopped);
-    submitJob();
+    Administrator admin = new Administrator(world, cluster.config);
+    submitJob(admin);
     InfrastructureFaults faults = new InfrastructureFaults(world, cluster);
     FaultInjector injector = new FaultInjector(world, faults.listFaults());
     faults.startBackgroundFaults();
     injector.scheduleNextFault();
-    runLoadStep();
+    runLoadStep(admin);
     world
         .getCluster()
         .runUntil(() -> world.getViolation() != null, world.getDraws().drawMillis(5000, 30_000));
@@ -61,7 +62,10 @@ final class ConsumerSimulation implements Observer {
     world.getCluster().runUntil(() -> world.getViolation() != null, Duration.ofSeconds(20));
     VnodeRange vnodes = job.getLog().getAllVnodes();
     long headEpoch = job.getLog().getCommittedEpoch().value();
-    startReader(vnodes);
+    int partCount = world.hasOrderBarriers() ? Math.min(2, vnodes.getSize()) : 1;
+    for (int index = 0; index < partCount; index++) {
+      startReader(vnodes.getPart(index, partCount));
+    }
     waitUntil(
         "ConsumersCatchUp",
         () -> Collections.min(getSink().getTruncationPoints(vnodes).getEpochsList()) > headEpoch);
@@ -86,23 +90,23 @@ final class ConsumerSimulation implements Observer {
     }
   }
 
-  private void submitJob() {
+  private void submitJob(Administrator admin) {
     world.addJob(job);
     SubmitJobRequest.Builder submission = job.drawSubmission().toBuilder();
     NewSink.Builder sink = NewSink.newBuilder().setSinkId(submission.getSinks(0).getSinkId());
     sink.getSpecBuilder()
         .setName("consumer")
         .setConsumer(true)
+        .addInputRequirements("EVERY_RECORD")
         .setShardCount(1)
         .setMaxConnections(1)
         .getConnectorBuilder()
         .setType("consumer");
-    new Administrator(world, cluster.config)
-        .sendRequest(Request.newBuilder().setSubmitJob(submission.clearSinks().addSinks(sink)));
+    admin.sendRequest(Request.newBuilder().setSubmitJob(submission.clearSinks().addSinks(sink)));
     waitUntil("JobsAreAccepted", () -> world.getMetadata().findLog(job.getLogId()) != null);
   }
 
-  private void runLoadStep() {
+  private void runLoadStep(Administrator admin) {
     job.getSource().offerRows(world.getDraws().drawInt(1, 5));
     if (injectsFaults && world.getDraws().drawChance(0.1)) {
       int partCount = world.getDraws().drawInt(1, Math.min(4, job.getVnodeCount()));
@@ -111,10 +115,13 @@ final class ConsumerSimulation implements Observer {
               .getAllVnodes()
               .getPart(world.getDraws().drawInt(0, partCount - 1), partCount));
     }
+    if (injectsFaults && world.hasOrderBarriers() && world.getDraws().drawChance(0.03)) {
+      new KeyOrderFaults(world, admin).addBarrier();
+    }
     if (injectsFaults && world.getDraws().drawChance(0.02)) {
       cluster.consensus.startElection();
     }
-    world.getCluster().schedule(Duration.ofMillis(100), this::runLoadStep);
+    world.getCluster().schedule(Duration.ofMillis(100), () -> runLoadStep(admin));
   }
 
   private void startReader(VnodeRange vnodes) {

@@ -20,7 +20,7 @@ record KeyOrderFaults(World world, Administrator admin) {
     return faults;
   }
 
-  private void addBarrier() {
+  void addBarrier() {
     Request.Builder request = Request.newBuilder();
     request
         .getChangeJobBuilder()

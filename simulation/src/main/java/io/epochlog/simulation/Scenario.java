@@ -25,7 +25,9 @@ enum Scenario {
   UPGRADE_FROM_0_4(FaultModel.UPGRADE, false),
   EXTERNAL_UPGRADE_FROM_0_4(FaultModel.UPGRADE, true),
   KEY_ORDER(FaultModel.KEY_ORDER, false),
+  ORDER_BARRIERS(FaultModel.ORDER_BARRIERS, false),
   CONSUMER(FaultModel.CONSUMER, false),
+  CONSUMER_BARRIERS(FaultModel.CONSUMER_BARRIERS, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -39,6 +41,8 @@ enum Scenario {
     STALE_ANSWERS(6_000_000_000L),
     UPGRADE(7_000_000_000L),
     KEY_ORDER(8_000_000_000L),
+    ORDER_BARRIERS(8_500_000_000L),
+    CONSUMER_BARRIERS(8_750_000_000L),
     RAFT(9_000_000_000L),
     CONSUMER(9_500_000_000L),
     RESTORES(10_000_000_000L);

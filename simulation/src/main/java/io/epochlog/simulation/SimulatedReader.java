@@ -112,8 +112,11 @@ final class SimulatedReader {
   }
 
   private void waitForStart(ReaderSession session) {
-    schedulePoll(
-        session.findStart() == null ? () -> waitForStart(session) : () -> pollRows(session));
+    Barrier start = session.findStart();
+    if (start != null && world.hasOrderBarriers()) {
+      commitBarrier(session, start);
+    }
+    schedulePoll(start == null ? () -> waitForStart(session) : () -> pollRows(session));
   }
 
   private void pollRows(ReaderSession session) {
@@ -138,6 +141,7 @@ final class SimulatedReader {
   }
 
   private void checkRows(RowBatch rows) {
+    checkOrderBarrier(rows.getEpoch().value());
     for (int row = 0; row < rows.getRowCount(); row++) {
       long rowId = rows.getColumn(0).getLong(row);
       SavedRows.Position actual =
@@ -151,9 +155,26 @@ final class SimulatedReader {
     }
   }
 
+  private void checkOrderBarrier(long epoch) {
+    long barrierEpoch = job.findBarrierBefore(epoch);
+    for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
+      long deliveredRowCount =
+          vnodes.contains(vnode)
+              ? nextSequences[vnode]
+              : getSink().getTruncated().getSequence(vnode);
+      if (deliveredRowCount < job.getSavedRows().countRowsThrough(vnode, barrierEpoch)) {
+        world.recordViolation(
+            "ConsumersFollowOrderBarriers: epoch %d precedes rows of vnode %d up to barrier %d"
+                .formatted(epoch, vnode, barrierEpoch));
+      }
+    }
+  }
+
   private void handleBarrier(ReaderSession session, Barrier barrier) {
     long epoch = barrier.getEpoch();
-    boolean isStored = world.getDraws().drawChance(0.7);
+    // No later barrier may follow an order barrier until it is committed.
+    boolean isOrderBarrier = job.findBarrierBefore(epoch + 1) == epoch;
+    boolean isStored = world.getDraws().drawChance(0.7) || isOrderBarrier;
     for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
       if (nextSequences[vnode] < job.getSavedRows().countRowsThrough(vnode, epoch)) {
         world.recordViolation(
@@ -164,14 +185,18 @@ final class SimulatedReader {
         storedEpochs[vnode] = Math.max(storedEpochs[vnode], epoch);
       }
     }
-    if (isStored && world.getDraws().drawChance(0.7)) {
-      context
-          .loop()
-          .handleOutcome(
-              context.coordinator().call(session.createCommit(barrier).build(), CALL_TIMEOUT),
-              _ -> checkCommit(epoch),
-              this::handleFailure);
+    if (isStored && (world.getDraws().drawChance(0.7) || isOrderBarrier)) {
+      commitBarrier(session, barrier);
     }
+  }
+
+  private void commitBarrier(ReaderSession session, Barrier barrier) {
+    context
+        .loop()
+        .handleOutcome(
+            context.coordinator().call(session.createCommit(barrier).build(), CALL_TIMEOUT),
+            _ -> checkCommit(barrier.getEpoch()),
+            this::handleFailure);
   }
 
   private void checkCommit(long epoch) {

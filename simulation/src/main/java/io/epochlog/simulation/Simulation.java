@@ -29,6 +29,7 @@ import io.epochlog.simulation.invariant.RemovedSinksGetNoLaterRows;
 import io.epochlog.simulation.invariant.RepairsKeepTheReserve;
 import io.epochlog.simulation.invariant.ReplicasDoNotOscillate;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
+import io.epochlog.simulation.invariant.RowsFollowOrderBarriers;
 import io.epochlog.simulation.invariant.SavedRowsAreDurable;
 import io.epochlog.simulation.invariant.SinksKnowWhatOrdersKeys;
 import io.epochlog.simulation.invariant.SinksSeeOnlySavedRows;
@@ -109,6 +110,7 @@ final class Simulation {
             new RemovedSinksGetNoLaterRows(world),
             new ChangesMatchTheirRows(world),
             output,
+            new RowsFollowOrderBarriers(world),
             new BarriersFollowTheirRows(world, output),
             new ReclamationFollowsCommit(world, output),
             new ReleaseFollowsRetention(world),
@@ -129,12 +131,15 @@ final class Simulation {
       world.addObserver(new ReplicasDoNotOscillate(world));
       world.addObserver(new HistoricalReadsObeyBudget(world));
     }
-    if (model == FaultModel.KEY_ORDER) {
-      world.enableKeyedSinks();
+    if (model == FaultModel.KEY_ORDER || model == FaultModel.ORDER_BARRIERS) {
+      world.enableOrderBarriers(/* hasKeyedSinks= */ model == FaultModel.KEY_ORDER);
       world.addObserver(new SinksKnowWhatOrdersKeys(world));
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
-    upgradeFaults = model == FaultModel.UPGRADE ? new UpgradeFaults(world, cluster, admin, scenario.getPreviousLevel()) : null;
+    upgradeFaults =
+        model == FaultModel.UPGRADE
+            ? new UpgradeFaults(world, cluster, admin, scenario.getPreviousLevel())
+            : null;
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
     workerFaults =
         hasWorkerFaults ? new WorkerFaults(seed, hasWorkerShortage, world, cluster, admin) : null;
@@ -153,6 +158,9 @@ final class Simulation {
           if (scenario == Scenario.RAFT) {
             RaftSimulation.runSeed(world);
           } else if (scenario == Scenario.CONSUMER) {
+            new ConsumerSimulation(world).runPhases();
+          } else if (scenario == Scenario.CONSUMER_BARRIERS) {
+            world.enableOrderBarriers(/* hasKeyedSinks= */ false);
             new ConsumerSimulation(world).runPhases();
           } else {
             new Simulation(world, scenario, seed).runPhases();
@@ -289,7 +297,7 @@ final class Simulation {
     JobFaults jobFaults = new JobFaults(world, cluster, admin);
     InfrastructureFaults infrastructure = new InfrastructureFaults(world, cluster);
     List<Fault> faults = new ArrayList<>(jobFaults.listFaults());
-    if (world.hasKeyedSinks()) {
+    if (world.hasOrderBarriers()) {
       faults.addAll(new KeyOrderFaults(world, admin).listFaults());
     }
     DelayedCommands delayedCommands = new DelayedCommands(world, admin);

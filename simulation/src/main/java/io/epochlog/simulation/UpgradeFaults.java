@@ -21,7 +21,8 @@ final class UpgradeFaults {
   private boolean ended;
 
   /** Installs the previous release, before any host has started. */
-  UpgradeFaults(World world, SimulatedCluster cluster, Administrator admin, FeatureLevel previousLevel) {
+  UpgradeFaults(
+      World world, SimulatedCluster cluster, Administrator admin, FeatureLevel previousLevel) {
     this.world = world;
     this.admin = admin;
     releases = world.getReleases();

@@ -199,7 +199,8 @@ public final class LogReader implements AutoCloseable {
 
   /**
    * Like {@link #getHeadEpoch}, but returns an earlier epoch if keys change their vnodes after it.
-   * Later rows are delivered only once all readers have committed that epoch.
+   * Later rows are delivered only once all readers have committed that epoch. A reader of all
+   * vnodes never waits.
    */
   public long getLastReadableEpoch() {
     return opened.getLastReadableEpoch();

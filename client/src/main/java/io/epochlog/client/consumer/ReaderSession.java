@@ -169,6 +169,7 @@ public final class ReaderSession {
   }
 
   private void openNextStream() {
+    log.setSkippedEpoch(pendingEpochs.isEmpty() ? 0 : pendingEpochs.first());
     StreamRange range =
         pendingEpochs.isEmpty()
             ? StreamRange.startAt(start, Long.MAX_VALUE)

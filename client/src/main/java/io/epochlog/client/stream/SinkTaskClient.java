@@ -55,6 +55,7 @@ public final class SinkTaskClient {
   private long firstCurrentEpoch;
   private long lastPollNanos;
   private long maxHistoricalReadBytes;
+  private long skippedEpoch;
   private long budgetBytes;
   private long lastGrantNanos;
 
@@ -75,6 +76,11 @@ public final class SinkTaskClient {
   /** Sets the size of historical reads under the job's ceiling; 0 stands for no ceiling. */
   public void setMaxHistoricalReadBytes(long byteCount) {
     maxHistoricalReadBytes = byteCount;
+  }
+
+  /** Lets later polls pass the order barriers before {@code epoch}, whose rows are not read. */
+  public void setSkippedEpoch(long epoch) {
+    skippedEpoch = epoch;
   }
 
   /** Returns the key of an encrypted log. It may read a file, so it is not for the loop. */
@@ -251,6 +257,7 @@ public final class SinkTaskClient {
         PollLogRequest.newBuilder()
             .setSinkTask(sinkTaskId)
             .setAfterEpoch(afterEpoch)
+            .setSkippedEpoch(skippedEpoch)
             .setShared(shared);
     return context
         .sendRequest(Request.newBuilder().setPollLog(poll))

@@ -55,8 +55,8 @@ final class FeatureLevelController {
   }
 
   /**
-   * Returns the highest level that every coordinator supports, for a new cluster. A member joins a new group only
-   * after every peer has answered it, so the first leader has their versions.
+   * Returns the highest level that every coordinator supports, for a new cluster. A member joins a
+   * new group only after every peer has answered it, so the first leader has their versions.
    */
   FeatureLevel chooseInitialLevel() {
     return FeatureLevel.fromNumber(

@@ -121,6 +121,22 @@ public final class ConsumerController {
         .size();
   }
 
+  /** Names the vnodes whose missing commit holds all readers at an order barrier. */
+  List<String> describeBarrierWaits() {
+    long epoch = OrderBarriers.getLastReadableEpoch(log, sink);
+    if (epoch == log.getCommittedEpoch().value()) {
+      return List.of();
+    }
+    return sink.getReaders().getPlan().getGroupsList().stream()
+        .map(PhasePlan::getGroupRange)
+        .filter(vnodes -> sink.getTruncatedEpoch(vnodes).value() < epoch)
+        .map(
+            vnodes ->
+                "a reader of vnodes %s to commit epoch %d, after which keys change their vnodes"
+                    .formatted(vnodes, epoch))
+        .toList();
+  }
+
   private CompletableFuture<?> replicatePlan() {
     PlanState readers = sink.getReaders();
     List<PlannedSinkTask> current = listReaders();

@@ -109,11 +109,11 @@ public final class LogLocator {
     // change may
     // have fenced them meanwhile.
     return polls.answerPoll(
-        getLastReadableEpoch(getSink(poll)) > poll.getAfterEpoch(),
+        getLastReadableEpoch(getSink(poll), poll) > poll.getAfterEpoch(),
         () -> {
           SinkState state = getSink(poll);
           List<PlannedSinkTask> sinkTasks = sink.listPollingSinkTasks(poll);
-          long lastReadableEpoch = getLastReadableEpoch(state);
+          long lastReadableEpoch = getLastReadableEpoch(state, poll);
           PollLogResponse.Builder response =
               locateBlobs(
                       Lists.transform(sinkTasks, PlannedSinkTask::vnodes),
@@ -131,11 +131,13 @@ public final class LogLocator {
   }
 
   /** A worker of an earlier release would deliver a held sink's rows unchecked. */
-  private long getLastReadableEpoch(SinkState sink) {
+  private long getLastReadableEpoch(SinkState sink, PollLogRequest poll) {
     FeatureLevel level = term.getState().getFeatureLevel();
     return KeyOrderChecks.findHoldReason(log.getSpec(), sink.getSpec(), level).isPresent()
         ? 0
-        : OrderBarriers.getLastReadableEpoch(log, sink);
+        : Math.max(
+            OrderBarriers.getLastReadableEpoch(log, sink),
+            Math.min(poll.getSkippedEpoch(), log.getCommittedEpoch().value()));
   }
 
   private SinkState getSink(PollLogRequest poll) {

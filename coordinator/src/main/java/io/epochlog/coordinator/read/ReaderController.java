@@ -337,7 +337,8 @@ public final class ReaderController {
       status
           .setState(sink.isPaused() ? "paused" : "running")
           .setSinkTaskCount(consumer.countLiveReaders())
-          .setCommitsSettled(sink.isPaused());
+          .setCommitsSettled(sink.isPaused())
+          .addAllWaitingFor(consumer.describeBarrierWaits());
     } else if (log.needsReaders(sink)) {
       describeRunningSinkTasks(status);
     }

@@ -19,8 +19,7 @@ import java.util.stream.Stream;
 
 /**
  * Keeps the order of a key that the source moves to another split. An order barrier is an epoch
- * after which that may happen. A sink that requires key order reads past it only once all its
- * vnodes have committed it.
+ * after which that may happen. A sink reads past it only once all its vnodes have committed it.
  */
 public final class OrderBarriers {
 
@@ -34,15 +33,14 @@ public final class OrderBarriers {
     // Where the vnode offsets begin, a key changes its vnode within its split, which concerns every
     // sink.
     List<Long> barriers =
-        waitsAtBarriers(sink.getSpec())
-                || keepsLatestValues(sink.getSpec())
-                || mayApplyOutdatedDelete(sink.getSpec())
+        followsMovedKeys(sink.getSpec())
             ? log.getSpec().getOrderBarrierEpochsList()
             : List.of(log.getSpec().getVnodeOffsetEpoch());
     long headEpoch = log.getCommittedEpoch().value();
     if (barriers.isEmpty()
         || barriers.getLast() == 0
         || sink.getSpec().getCoordinated()
+        || hasSingleReader(sink)
         || ignoresBarriers(log, sink.getSpec())) {
       return headEpoch;
     }
@@ -196,6 +194,22 @@ public final class OrderBarriers {
         && !requiresFixedVnodes(current.getSpec())) {
       checkStart(log, current.getReleasedPoints(log.getAllVnodes()), next);
     }
+  }
+
+  /**
+   * A sharded sink waits only if its result depends on the order, because one unavailable shard
+   * then stalls all.
+   */
+  private static boolean followsMovedKeys(SinkSpec sink) {
+    return sink.getShardCount() <= 1
+        || waitsAtBarriers(sink)
+        || keepsLatestValues(sink)
+        || mayApplyOutdatedDelete(sink);
+  }
+
+  /** A consumer's reader of all vnodes gets the epochs in order, even if it commits none. */
+  private static boolean hasSingleReader(SinkState sink) {
+    return sink.getSpec().getConsumer() && sink.getReaders().getPlan().getGroupsCount() == 1;
   }
 
   /** A sink that was stored without its requirements may require key order. */

@@ -21,9 +21,8 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Until the feature level is raised, this release and an earlier one apply the same log. A
- * failure means that a change of the state machine does not check {@link
- * ClusterState#getFeatureLevel}.
+ * Until the feature level is raised, this release and an earlier one apply the same log. A failure
+ * means that a change of the state machine does not check {@link ClusterState#getFeatureLevel}.
  */
 @ParameterizedClass
 @CsvSource({"3, 31"})

@@ -14,7 +14,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * The release of each node. One of the previous release runs this code, and advertises the version of that release.
+ * The release of each node. One of the previous release runs this code, and advertises the version
+ * of that release.
  */
 public final class NodeReleases {
   private record ProcessId(String nodeId, long incarnation) {}
@@ -76,7 +77,8 @@ public final class NodeReleases {
             request.getPollAssignments().getWorker().getNodeId(),
             request.getPollAssignments().getWorker().getIncarnation())) {
       return request.toBuilder()
-          .setPollAssignments(request.getPollAssignments().toBuilder().setNodeVersion(getPreviousVersion()))
+          .setPollAssignments(
+              request.getPollAssignments().toBuilder().setNodeVersion(getPreviousVersion()))
           .build();
     }
     if (request.hasBlobHeartbeat()
@@ -84,7 +86,8 @@ public final class NodeReleases {
             request.getBlobHeartbeat().getNode().getNodeId(),
             request.getBlobHeartbeat().getIncarnation())) {
       return request.toBuilder()
-          .setBlobHeartbeat(request.getBlobHeartbeat().toBuilder().setNodeVersion(getPreviousVersion()))
+          .setBlobHeartbeat(
+              request.getBlobHeartbeat().toBuilder().setNodeVersion(getPreviousVersion()))
           .build();
     }
     return request;

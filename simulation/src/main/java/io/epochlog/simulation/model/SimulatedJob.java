@@ -78,6 +78,13 @@ public final class SimulatedJob {
     return Objects.requireNonNull(world.getMetadata().findLog(logId));
   }
 
+  /** Returns the last retained order barrier before {@code epoch}, or 0. */
+  public long findBarrierBefore(long epoch) {
+    return getLog().getSpec().getOrderBarrierEpochsList().stream()
+        .filter(barrierEpoch -> barrierEpoch < epoch)
+        .reduce(0L, Math::max);
+  }
+
   /** Returns a sink that {@link #drawSink} has created. */
   public SimulatedSink getSink(String sinkId) {
     return Objects.requireNonNull(sinksById.get(sinkId));
@@ -141,8 +148,8 @@ public final class SimulatedJob {
     if (sink.getQuery() != SimulatedQuery.NONE) {
       spec.getConnectorBuilder().setQuery(sink.getQuery().createPlan());
     }
-    if (world.hasKeyedSinks()) {
-      boolean isKeyed = sink.getShardCount() == 1 && !sink.isCoordinated();
+    if (world.hasOrderBarriers()) {
+      boolean isKeyed = sink.getShardCount() == 1 && !sink.isCoordinated() && world.hasKeyedSinks();
       spec.addInputRequirements(isKeyed ? "KEY_ORDER" : "EVERY_RECORD");
     }
     return NewSink.newBuilder().setSinkId(sink.getId()).setSpec(spec).build();

@@ -28,6 +28,7 @@ public final class World {
   private final Map<String, SimulatedDisk> disksByNodeId = new LinkedHashMap<>();
   private final NodeReleases releases = new NodeReleases();
   private @Nullable String violation;
+  private boolean hasOrderBarriers;
   private boolean hasKeyedSinks;
 
   /** Creates a world without nodes or jobs. */
@@ -123,13 +124,23 @@ public final class World {
     return violation;
   }
 
-  /** Makes every later sink with one shard and its own transactions check key order. */
-  public void enableKeyedSinks() {
-    hasKeyedSinks = true;
+  /**
+   * Gives the jobs order barriers, and every later sink its input requirements.
+   *
+   * @param hasKeyedSinks whether the sinks with one shard and their own transactions check key
+   *     order
+   */
+  public void enableOrderBarriers(boolean hasKeyedSinks) {
+    hasOrderBarriers = true;
+    this.hasKeyedSinks = hasKeyedSinks;
   }
 
-  /** Returns whether {@link #enableKeyedSinks} was called. */
-  public boolean hasKeyedSinks() {
+  /** Returns whether {@link #enableOrderBarriers} was called. */
+  public boolean hasOrderBarriers() {
+    return hasOrderBarriers;
+  }
+
+  boolean hasKeyedSinks() {
     return hasKeyedSinks;
   }
 }
