@@ -3,6 +3,7 @@ package io.epochlog.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.cli.verify.SinkDatabase;
+import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.system.TestCluster;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
@@ -68,7 +69,7 @@ class AddColumnIT {
             .map(JsonMapper.shared()::readTree)
             .toList();
     assertThat(backlog)
-        .hasSize((int) cluster.getJob().getBacklogRows())
+        .hasSize(countUndeliveredRows())
         .anyMatch(row -> row.get("tip").isNull())
         .allMatch(
             row ->
@@ -86,6 +87,34 @@ class AddColumnIT {
         new SinkDatabase(List.of(postgres.getUrl()), PostgresServer.USER, null), backlog);
     assertExactTable(
         SinkDatabase.createSqlite(cluster.getDirectory().resolve("local.db")), backlog);
+  }
+
+  /**
+   * Returns the rows that some sink lacks. They exceed the job's backlog, which is that of its
+   * slowest sink, if the sinks have committed different vnodes.
+   */
+  private int countUndeliveredRows() {
+    JobStatus job = cluster.getAdmin().getDetailedJobStatus(TestCluster.JOB_NAME);
+    List<List<Long>> sequencesBySink =
+        job.getSinksList().stream()
+            .map(sink -> sink.getTruncation().getNextSequencesList())
+            .toList();
+    assertThat(job.getBacklogRows())
+        .isEqualTo(
+            ROW_COUNT
+                - sequencesBySink.stream()
+                    .mapToLong(sequences -> sequences.stream().mapToLong(Long::longValue).sum())
+                    .min()
+                    .orElseThrow());
+    return ROW_COUNT
+        - IntStream.range(0, job.getSpec().getVnodeCount())
+            .map(
+                vnode ->
+                    sequencesBySink.stream()
+                        .mapToInt(sequences -> sequences.get(vnode).intValue())
+                        .min()
+                        .orElseThrow())
+            .sum();
   }
 
   /**

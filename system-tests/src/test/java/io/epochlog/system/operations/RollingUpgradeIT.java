@@ -79,7 +79,9 @@ class RollingUpgradeIT {
         MoreFiles.deleteRecursively(node.getDataDirectory());
       }
     }
-    previous = PreviousRelease.buildRelease(getPreviousVersion(), cluster.getCluster().getClientConfigFile().getParent());
+    previous =
+        PreviousRelease.buildRelease(
+            getPreviousVersion(), cluster.getCluster().getClientConfigFile().getParent());
     previous.runCommand("cluster", "up", "--dir", previous.clusterDirectory().toString());
   }
 
@@ -110,7 +112,8 @@ class RollingUpgradeIT {
     killALeaderOfEachRelease();
     upgradeNodes(Role.COORDINATOR);
     upgradeNodes(Role.BLOB);
-    assertFinalizationIsRefused("Upgrade these nodes: worker-0 (%1$s), worker-1 (%1$s)".formatted(getPreviousVersion()));
+    assertFinalizationIsRefused(
+        "Upgrade these nodes: worker-0 (%1$s), worker-1 (%1$s)".formatted(getPreviousVersion()));
     upgradeNodes(Role.WORKER);
 
     for (LocalNode node : cluster.getCluster().getNodes().reversed()) {
@@ -164,7 +167,8 @@ class RollingUpgradeIT {
       LocalNode node = cluster.getCluster().getNode(nodeId);
       node.stopProcess();
       previous.startNode(nodeId);
-      String refusal = "%s runs release %s, which does not support".formatted(nodeId, getPreviousVersion());
+      String refusal =
+          "%s runs release %s, which does not support".formatted(nodeId, getPreviousVersion());
       await()
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(() -> assertThat(node.getLogFile()).content().contains(refusal));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.admin.EpochPoints;
+import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,12 +74,7 @@ class ReplayModelIT {
     }
 
     cluster.runCommand("job", "set", TestCluster.JOB_NAME, "--retention", "0s");
-    cluster.waitForJob(
-        "the first epoch is released",
-        _ ->
-            EpochPoints.findFirstRetainedEpoch(
-                    cluster.getAdmin().getDetailedJobStatus(TestCluster.JOB_NAME))
-                > 1);
+    cluster.waitForJob("every sink has released a row of one vnode", _ -> isAnyRowReleased());
     assertThatThrownBy(() -> addSink("epoch:1")).hasMessageContaining("epoch 1 is not retained");
   }
 
@@ -107,6 +103,29 @@ class ReplayModelIT {
     cluster.runCommand("sink", "wait", TestCluster.JOB_NAME, "sink1");
 
     assertThat(readCards(1, 0)).isNotEmpty().isEqualTo(readCards(0, 10));
+
+    cluster.waitForJob(
+        "an idle vnode has released epoch 1",
+        _ -> EpochPoints.findFirstRetainedEpoch(getDetailedStatus()) > 1);
+    skippedRowCounts.add(0);
+    addSink("epoch:1");
+    cluster.runCommand("sink", "wait", TestCluster.JOB_NAME, "sink2");
+
+    assertThat(readCards(2, 0)).isEqualTo(readCards(0, 0));
+  }
+
+  /** A released epoch does not show this, because an idle vnode releases epochs without rows. */
+  private boolean isAnyRowReleased() {
+    JobStatus job = getDetailedStatus();
+    return IntStream.range(0, job.getSpec().getVnodeCount())
+        .anyMatch(
+            vnode ->
+                job.getSinksList().stream()
+                    .allMatch(sink -> sink.getReleased().getNextSequences(vnode) > 0));
+  }
+
+  private JobStatus getDetailedStatus() {
+    return cluster.getAdmin().getDetailedJobStatus(TestCluster.JOB_NAME);
   }
 
   private List<String> readCards(int sinkIndex, long firstEpoch) throws SQLException {
