@@ -31,4 +31,4 @@ The first two were [fixed later](writers-without-a-visible-record.md).
 
 - Tables that exchange names before a dump leave no missing table.
 - Each shard is claimed on its own. With reversed shard lists, two clusters each won one shard in one of two runs, and 1,012 rows were in both before the sinks stopped.
-- A partition and its parent have different locks, so simultaneous first claims of two clusters can miss each other. That was not reproduced.
+- A partition and its parent have different locks, so simultaneous first claims of two clusters can miss each other. That was [fixed later](partition-and-parent-race.md).

@@ -2,10 +2,12 @@ package io.epochlog.rpc;
 
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.ConnectorOption;
+import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SchemaMessage;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -21,8 +23,15 @@ public final class KeyVersions {
 
   /** Returns whether {@code sink} orders the rows of a key by a version. */
   public static boolean hasVersions(SinkSpec sink) {
-    return sink.getConnector().getOptionsList().stream()
-        .anyMatch(option -> option.getKey().equals(VERSION_OPTION));
+    return findVersionColumn(sink.getConnector()).isPresent();
+  }
+
+  /** Returns the name of the output column by which {@code sink} orders the rows of a key. */
+  public static Optional<String> findVersionColumn(ConnectorSpec sink) {
+    return sink.getOptionsList().stream()
+        .filter(option -> option.getKey().equals(VERSION_OPTION))
+        .flatMap(option -> option.getValuesList().stream())
+        .findFirst();
   }
 
   /**

@@ -16,6 +16,7 @@ import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.JobRecord;
@@ -92,6 +93,7 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
           .setName("job" + jobs.size())
           .setVnodeCount(VNODE_COUNT)
           .setSchema(Schemas.toMessage(schema))
+          .setInitialColumnCount(schema.getColumnCount())
           .getSourceBuilder()
           .setConnector(ConnectorOptions.create(SOURCE_TYPE, Path.of("/")).toSpec());
       splitIds.forEach(this::addSplit);
@@ -169,7 +171,8 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
 
     /** Creates an unopened reader of a new generation. */
     public SinkDriver createDriver(int shardIndex, VnodeRange vnodes) {
-      return new SinkDriver(createSink(getOptions()), schema, createClaim(shardIndex, vnodes));
+      return new SinkDriver(
+          createSink(getOptions()), getOutputSchema(getOptions()), createClaim(shardIndex, vnodes));
     }
 
     SinkClaim createClaim(int shardIndex, VnodeRange vnodes) {
@@ -203,7 +206,16 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     }
 
     private Sink createSink(ConnectorOptions options) {
-      return ConnectorRegistry.load().getSinkFactory(options.getType()).createSink(options, schema);
+      return ConnectorRegistry.load()
+          .getSinkFactory(options.getType())
+          .createSink(options, getOutputSchema(options));
+    }
+
+    /** The tests of grouped queries state the output schema in place of the log's. */
+    private Schema getOutputSchema(ConnectorOptions options) {
+      return options.toSpec().getQuery().hasGrouping()
+          ? schema
+          : QueryPlans.getOutputSchema(schema, options.toSpec());
     }
 
     private void addTarget(String sinkId, ConnectorOptions options) {

@@ -38,6 +38,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tests of the key order check that every SQL sink passes. The database starts empty. */
 @Timeout(120)
@@ -505,5 +506,35 @@ public abstract class SqlKeyOrderContract {
     job.getDriver(1, 2).addChange(DELETE, 1, "a", null).commitRows();
 
     assertThat(readRows()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartsVersionsAfterADeleteWithoutAVersionAndABarrier(boolean hasInexactKey)
+      throws Exception {
+    executeSql(
+        "CREATE TABLE events (id %s PRIMARY KEY, version bigint)"
+            .formatted(hasInexactKey ? getCaseInsensitiveType() : "text"));
+    Job job = new Job(getConnectionOptions().withOption("version_column", "version"));
+    job.barrierEpochs = List.of(1L, 2L);
+    job.getDriver(0, 1)
+        .addRow(0, "deleted_before", 5)
+        .addChange(DELETE, 0, "deleted_before", null)
+        .addRow(0, "deleted_after", 5)
+        .addRow(0, "never_deleted", 5)
+        .commitRows();
+    job.getDriver(1, 2)
+        .addRow(1, "deleted_before", 1)
+        .addChange(DELETE, 1, "deleted_after", null)
+        .addRow(1, "deleted_after", 1)
+        .addRow(1, "never_deleted", 1)
+        .commitRows();
+    assertThat(readRows())
+        .containsExactly("deleted_after=1", "deleted_before=1", "never_deleted=5");
+
+    job.getDriver(0, 3).addRow(0, "deleted_before", 2).addRow(0, "deleted_after", 2).commitRows();
+
+    assertThat(readRows())
+        .containsExactly("deleted_after=2", "deleted_before=2", "never_deleted=5");
   }
 }

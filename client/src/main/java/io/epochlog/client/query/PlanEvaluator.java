@@ -22,11 +22,14 @@ final class PlanEvaluator implements QueryEvaluator {
   private final QueryPlan plan;
   private final @Nullable Condition filter;
   private final List<OutputColumn> columns;
+  private final @Nullable ValueExpression version;
   private final RetractionCheck retractions;
   private final SelectedRows selected;
   private RowBatch output;
 
-  PlanEvaluator(QueryPlan plan, Schema logSchema, Schema inputSchema, Schema outputSchema) {
+  /** {@code versionIndex} is the output index of the sink's version column, or -1. */
+  PlanEvaluator(
+      QueryPlan plan, Schema logSchema, Schema inputSchema, Schema outputSchema, int versionIndex) {
     this.plan = plan;
     output = new RowBatch(outputSchema);
     int maxRowCount =
@@ -37,6 +40,11 @@ final class PlanEvaluator implements QueryEvaluator {
         QueryPlans.listColumns(plan, logSchema).stream()
             .map(column -> new OutputColumn(column, plan.hasGrouping(), compiler))
             .toList();
+    version =
+        versionIndex < 0 || filter == null
+            ? null
+            : compiler.compileValue(
+                QueryPlans.listColumns(plan, logSchema).get(versionIndex).getValue());
     retractions = new RetractionCheck(plan, inputSchema);
     selected = new SelectedRows(maxRowCount);
   }
@@ -111,6 +119,9 @@ final class PlanEvaluator implements QueryEvaluator {
       selected.indexes[count] = index;
       count += deletesFilteredKeys || selected.truthValues[index] == Condition.TRUE ? 1 : 0;
     }
+    if (deletesFilteredKeys && version != null) {
+      count = deselectUnversionedRows(rows, version);
+    }
     selected.count = count;
     selected.copyLongs(rows.getSequences(), selected.fromRow, output.getSequences());
     for (int row = 0; row < count; row++) {
@@ -122,5 +133,25 @@ final class PlanEvaluator implements QueryEvaluator {
       output.getOperationCodes()[row] = becomesDelete ? Operation.DELETE.getCode() : code;
       output.getVnodes()[row] = rows.getVnode(inputRow);
     }
+  }
+
+  /**
+   * Skips each filtered row without a valid version, and returns the number of selected rows. The
+   * sink would take its delete for a tombstone, which wins against every version.
+   */
+  private int deselectUnversionedRows(RowBatch rows, ValueExpression expression) {
+    ValueExpression.Values versions =
+        expression.evaluateValues(rows, selected.fromRow, selected.inputCount);
+    int count = 0;
+    for (int index = 0; index < selected.inputCount; index++) {
+      int versionRow = versions.firstIndex() + index;
+      if (selected.truthValues[index] == Condition.TRUE
+          || Operation.isRetraction(rows.getOperationCodes()[selected.fromRow + index])
+          || (!versions.vector().isNull(versionRow)
+              && RetractionCheck.isFinite(versions.vector(), versionRow))) {
+        selected.indexes[count++] = index;
+      }
+    }
+    return count;
   }
 }

@@ -2,7 +2,6 @@ package io.epochlog.client.query;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.ColumnVector;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
@@ -27,7 +26,9 @@ final class RetractionCheck {
             .toArray();
   }
 
-  /** Returns whether a delete must be told from one with only a key, which takes all columns. */
+  /**
+   * Returns whether a retraction must be told from one with only a key, which takes all columns.
+   */
   static boolean needsAllColumns(QueryPlan plan) {
     return plan.getGrouping().getAcceptsRetractions()
         && plan.getGrouping().getRetractionPolicy() == RetractionPolicy.CHECK;
@@ -38,9 +39,7 @@ final class RetractionCheck {
     if (!plan.getGrouping().getAcceptsRetractions()) {
       throw createError(rows, row, "is a tombstone, which lacks the row to subtract");
     }
-    if (needsAllColumns(plan)
-        && rows.getOperation(row) == Operation.DELETE
-        && hasOnlyKey(rows, row)) {
+    if (needsAllColumns(plan) && hasOnlyKey(rows, row)) {
       throw createError(
           rows,
           row,
@@ -77,7 +76,8 @@ final class RetractionCheck {
     return nonKeyIndexes.length > 0;
   }
 
-  private static boolean isFinite(ColumnVector values, int row) {
+  /** Returns false if the value at {@code row} is NaN or infinite. */
+  static boolean isFinite(ColumnVector values, int row) {
     return switch (values.getDefinition().type().kind()) {
       case FLOAT32 -> Float.isFinite(values.getFloat(row));
       case FLOAT64 -> Double.isFinite(values.getDouble(row));

@@ -2,6 +2,7 @@ package io.epochlog.client.query;
 
 import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.QueryColumn;
@@ -44,7 +45,12 @@ public final class SinkQuery {
     if (!sink.hasQuery()) {
       return (rows, consumer) -> consumer.acceptOutput(rows, 0, rows.getRowCount());
     }
-    return new PlanEvaluator(sink.getQuery(), logSchema, inputColumns.getSchema(), outputSchema);
+    return new PlanEvaluator(
+        sink.getQuery(),
+        logSchema,
+        inputColumns.getSchema(),
+        outputSchema,
+        KeyVersions.findVersionColumn(sink).map(outputSchema::findColumnIndex).orElse(-1));
   }
 
   private static ColumnSelection selectReadColumns(QueryPlan plan, Schema logSchema) {

@@ -26,6 +26,7 @@ final class ArrayWriter {
   /** Bounds the heap of the arrays, which the driver cannot stream. */
   private static final int MAX_STATEMENT_BYTES = 512 << 10;
 
+  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
   private static final String SAVEPOINT = "epochlog_arrays";
 
   /** Leaves the planner only a lookup of each key, in the order of the arrays. */
@@ -43,7 +44,7 @@ final class ArrayWriter {
   private final String assignments;
   private final String insertSql;
   private final ColumnArrays arrays;
-  private final boolean supportsTable;
+  private boolean supportsTable;
 
   /** {@code assignments} and {@code initialValues} read the row {@code epochlog_change}. */
   ArrayWriter(
@@ -53,7 +54,7 @@ final class ArrayWriter {
       String assignments,
       String initialValues,
       int maxColumnCount)
-      throws SinkException {
+      throws SQLException, SinkException {
     this.target = target;
     this.guard = guard;
     this.prologue = prologue;
@@ -99,7 +100,10 @@ final class ArrayWriter {
     try {
       insertRows(rows, updateRows(rows, sorted.get(), condition));
     } catch (SQLException e) {
-      if (!RowErrors.isRowError(e)) {
+      if (INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState()) && !RowErrors.isRowError(e)) {
+        // Unlike the staged write, the lookup of ctid needs SELECT on the whole table.
+        supportsTable = false;
+      } else if (!RowErrors.isRowError(e)) {
         throw e;
       }
       Statements.executeSql(

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgArray;
+import org.postgresql.jdbc.PreferQueryMode;
 
 /** Binds each column of some rows as a binary array, whose elements are fields of binary COPY. */
 final class ColumnArrays {
@@ -27,9 +28,12 @@ final class ColumnArrays {
     }
   }
 
-  boolean canBindColumns() {
-    return target.columns().stream()
-        .noneMatch(column -> target.getType(column).needsTextInput(column.source().type()));
+  /** The simple query protocol has no binary parameters. */
+  boolean canBindColumns() throws SQLException {
+    return target.connection().unwrap(BaseConnection.class).getPreferQueryMode()
+            != PreferQueryMode.SIMPLE
+        && target.columns().stream()
+            .noneMatch(column -> target.getType(column).needsTextInput(column.source().type()));
   }
 
   /** Returns a select list of the bound rows. In FROM, unnest would first store all of them. */

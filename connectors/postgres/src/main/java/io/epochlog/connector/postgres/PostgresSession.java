@@ -10,6 +10,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.KeyProbe;
 import io.epochlog.connector.sql.PositionColumns;
 import io.epochlog.connector.sql.PositionTable;
 import io.epochlog.connector.sql.ProgressStore;
@@ -96,6 +97,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable TableGuard guard;
   private @Nullable SinkTables sinkTables;
   private List<ColumnMapping> writtenColumns = List.of();
+  private @Nullable KeyedTarget keyedTarget;
   private boolean mergesKeys;
   private Optional<PositionColumns> positionColumns = Optional.empty();
   private boolean hasCrossKeyConstraint;
@@ -147,6 +149,8 @@ final class PostgresSession implements SqlSession {
     Connection opened = connected.connection();
     try {
       opened.setNetworkTimeout(Runnable::run, (int) options.timeout().toMillis());
+      // The release of the driver's own savepoints would release those of the sink too.
+      opened.unwrap(PGConnection.class).setAutosave(AutoSave.NEVER);
       PoolerCheck.Backend backend = PoolerCheck.verifySession(connected, credentials);
       backendPid = backend.pid();
       isPooled = backend.isPooled();
@@ -254,6 +258,7 @@ final class PostgresSession implements SqlSession {
           : copy::copyRows;
     }
     KeyedTarget target = KeyedTarget.readTarget(opened, channel, table, columns, sqlOptions);
+    keyedTarget = target;
     target.verifyNullableKeys(sqlOptions);
     KeyedWriter writer =
         sqlOptions.mode() == WriteMode.UPSERT
@@ -273,8 +278,14 @@ final class PostgresSession implements SqlSession {
     return LegacyKeyCheck.wrapWriter(
         new PostgresKeyTable(target, catalog, tables.getKeyTable())
             .createOrderingWriter(
-                writer, sqlOptions, describeTable(tables.getKeyTable()), mergesKeys ? null : rules),
+                writer, sqlOptions, claim, describeTable(tables.getKeyTable()), rules, mergesKeys),
         target);
+  }
+
+  @Override
+  public KeyProbe createKeyProbe(List<ColumnMapping> keyColumns)
+      throws SQLException, SinkException {
+    return new PostgresKeyProbe(requireNonNull(keyedTarget), keyColumns);
   }
 
   @Override

@@ -140,12 +140,20 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  /** The timeout frees the lock if its holder is cut off from the server. */
+  /**
+   * The writers of a partition and of its ancestors are compared, so they share the lock of their
+   * root. Release 0.4.0 locks only the table itself. The timeout frees the locks if their holder is
+   * cut off from the server.
+   */
   @Override
   public void lockWriterRecords(Connection connection, TableName table) throws SQLException {
     Statements.executeSql(
         connection,
-        "SET LOCAL idle_in_transaction_session_timeout = '5s'; SELECT pg_advisory_xact_lock(%d, %s::oid::integer)"
+        """
+        SET LOCAL idle_in_transaction_session_timeout = '5s';
+        SELECT pg_advisory_xact_lock(%1$d, pg_partition_root(%2$s)::oid::integer);
+        SELECT pg_advisory_xact_lock(%1$d, %2$s::oid::integer)
+        """
             .formatted(WRITER_LOCK_CLASS, TransactionPrologue.buildRegclass(table)));
   }
 

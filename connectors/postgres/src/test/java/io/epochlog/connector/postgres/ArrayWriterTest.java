@@ -180,4 +180,34 @@ final class ArrayWriterTest extends PostgresFixture {
     driver.claimVnodes();
     return driver;
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "upsert,'SELECT (id, amount)',''",
+    "increment,'SELECT (id, amount)',''",
+    "upsert,SELECT,?preferQueryMode=simple",
+    "increment,SELECT,?preferQueryMode=simple",
+    "increment,SELECT,?autosave=always&cleanupSavepoints=true"
+  })
+  void writesWithColumnPrivilegesAndDriverParameters(
+      String mode, String selectPrivilege, String urlParameters) throws Exception {
+    server.executeSql("DROP ROLE IF EXISTS loader");
+    ConnectorOptions loader = createLoader(server, server.getPort());
+    server.executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY, amount bigint, hidden text); GRANT %s, INSERT, UPDATE, DELETE ON events TO loader"
+            .formatted(selectPrivilege));
+    SinkDriver driver =
+        openVnodeDriver(
+            loader
+                .withOption("mode", mode)
+                .withOption("url", loader.getString("url") + urlParameters),
+            createSchema(List.of("id"), "id int64", "amount int64"),
+            0);
+
+    driver.addRow(0, 1L, 1L).addRow(0, 2L, 1L).commitRows();
+    driver.addRow(0, 1L, 2L).writeRows().addRow(0, 3L, 1L).commitRows();
+
+    assertThat(queryColumn(server, "SELECT amount FROM events ORDER BY id"))
+        .containsExactly(mode.equals("upsert") ? "2" : "3", "1", "1");
+  }
 }

@@ -11,7 +11,7 @@ import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
-import io.epochlog.testing.SqlGroupingContract;
+import io.epochlog.testing.SqlQueryContract;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -98,7 +98,7 @@ final class GroupedSinkTest extends PostgresFixture {
   }
 
   @Nested
-  final class Contract extends SqlGroupingContract {
+  final class Contract extends SqlQueryContract {
     @Override
     protected ConnectorOptions getConnectionOptions() {
       return createOptions(server.getPort());
@@ -107,6 +107,12 @@ final class GroupedSinkTest extends PostgresFixture {
     @Override
     protected Connection openConnection() throws SQLException {
       return server.openConnection();
+    }
+
+    @Override
+    protected List<String> createRestrictedKeyTypes() throws SQLException {
+      server.executeSql("CREATE TYPE digit AS ENUM ('7', '8', '9')");
+      return List.of("varchar(2)", "digit");
     }
   }
 }

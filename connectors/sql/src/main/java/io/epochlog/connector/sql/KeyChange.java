@@ -1,7 +1,6 @@
 package io.epochlog.connector.sql;
 
 import io.epochlog.client.connector.KeyOrderRule;
-import io.epochlog.client.connector.KeyPosition;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -29,25 +28,28 @@ public record KeyChange(Kind kind, int vnode, long epoch, @Nullable BigDecimal v
   /**
    * Returns the order of this change relative to {@code other}, which is in another vnode.
    *
-   * @param rule null unless the two vnodes are different splits
+   * @param rule null if the job's order barriers are unknown
+   * @param areSplits whether the two vnodes are different splits, and not two spellings of a key
    */
-  Order compareAge(KeyChange other, @Nullable KeyOrderRule rule) {
+  Order compareAge(KeyChange other, @Nullable KeyOrderRule rule, boolean areSplits) {
+    if ((kind == Kind.UNVERSIONED_DELETE || other.kind == Kind.UNVERSIONED_DELETE)
+        && isSeparatedFrom(other, rule)) {
+      // As within one vnode, versions restart after such a delete.
+      return comparePosition(other);
+    }
     if (kind == Kind.UPSERT && other.kind != Kind.UPSERT) {
-      return switch (other.compareAge(this, rule)) {
+      return switch (other.compareAge(this, rule, areSplits)) {
         case OLDER -> Order.NEWER;
         case NEWER -> Order.OLDER;
         case UNKNOWN -> Order.UNKNOWN;
       };
     }
-    if (rule != null
+    if (areSplits
         && kind == Kind.UNVERSIONED_DELETE
         && other.kind == Kind.UPSERT
         && !reachesVersionOf(other)) {
       // Splits are read at independent speeds, so only a barrier makes their epochs an order.
-      return rule.areOrdered(
-              new KeyPosition(vnode, epoch), new KeyPosition(other.vnode, other.epoch))
-          ? comparePosition(other)
-          : Order.UNKNOWN;
+      return Order.UNKNOWN;
     }
     // Two deletes have the same result in either order.
     boolean areDeletes = other.kind != Kind.UPSERT;
@@ -66,6 +68,11 @@ public record KeyChange(Kind kind, int vnode, long epoch, @Nullable BigDecimal v
     return kind != Kind.UNVERSIONED_DELETE || areDeletes || epoch < other.epoch
         ? Order.OLDER
         : Order.UNKNOWN;
+  }
+
+  /** Returns whether an order barrier lies between this change and {@code other}. */
+  boolean isSeparatedFrom(KeyChange other, @Nullable KeyOrderRule rule) {
+    return rule != null && !rule.findUnorderedEpochs(epoch).contains(other.epoch);
   }
 
   private boolean reachesVersionOf(KeyChange other) {

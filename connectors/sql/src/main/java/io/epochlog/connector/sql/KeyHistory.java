@@ -25,9 +25,15 @@ public final class KeyHistory {
 
   private static final int FORMAT_VERSION = 1;
 
+  /** Recognizes the sink's version column by the index that a stored history has. */
+  interface VersionIndexFilter {
+    boolean isVersionIndex(int storedIndex) throws SQLException;
+  }
+
   private final List<KeyChange> changes = new ArrayList<>(1);
   private final KeyOrderOptions options;
   private @Nullable KeyOrderRule rule;
+  private boolean areVnodesSplits;
 
   /** Decodes {@code stored}. It counts as empty if it was written for another version column. */
   public KeyHistory(ByteString stored, KeyOrderOptions options) throws SQLException {
@@ -36,6 +42,11 @@ public final class KeyHistory {
 
   /** Another job's schema may have the same version column at another index. */
   public KeyHistory(ByteString stored, KeyOrderOptions options, boolean isOtherJob)
+      throws SQLException {
+    this(stored, options, index -> isOtherJob ? index >= 0 : index == options.versionIndex());
+  }
+
+  KeyHistory(ByteString stored, KeyOrderOptions options, VersionIndexFilter filter)
       throws SQLException {
     this.options = options;
     if (stored.isEmpty()) {
@@ -48,9 +59,7 @@ public final class KeyHistory {
           "the key table has format version %d; expected %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
-    int versionIndex = input.readShort();
-    boolean isUsable = isOtherJob ? versionIndex >= 0 : versionIndex == options.versionIndex();
-    int changeCount = isUsable ? input.readUnsignedShort() : 0;
+    int changeCount = filter.isVersionIndex(input.readShort()) ? input.readUnsignedShort() : 0;
     for (int index = 0; index < changeCount; index++) {
       Kind kind = Kind.values()[input.readByte()];
       int vnode = input.readUnsignedShort();
@@ -96,7 +105,13 @@ public final class KeyHistory {
 
   /** Sets the rule without which epochs do not order a delete that has no version. */
   public void setRule(@Nullable KeyOrderRule rule) {
+    setRule(rule, /* areVnodesSplits= */ rule != null);
+  }
+
+  /** Different vnodes need not be splits if the table treats different keys of the log as equal. */
+  void setRule(@Nullable KeyOrderRule rule, boolean areVnodesSplits) {
     this.rule = rule;
+    this.areVnodesSplits = areVnodesSplits;
   }
 
   /** Records the next change of its vnode, which the table must apply if the result is NEWER. */
@@ -118,6 +133,11 @@ public final class KeyHistory {
     Order order = compareToNewest(change.vnode());
     if (order == Order.NEWER) {
       changes.remove(change);
+      if (next.kind() == Kind.UNVERSIONED_DELETE) {
+        // The key may return to one of these vnodes with a lower version.
+        changes.removeIf(
+            other -> other.epoch() < next.epoch() && next.isSeparatedFrom(other, rule));
+      }
       changes.addFirst(change);
     }
     return order;
@@ -130,7 +150,7 @@ public final class KeyHistory {
       return Order.NEWER;
     }
     KeyChange change = requireNonNull(findChange(vnode));
-    Order order = change.compareAge(newest, rule);
+    Order order = change.compareAge(newest, rule, areVnodesSplits);
     return order == Order.UNKNOWN
             && options.unorderedRows() == KeyOrderOptions.UnorderedRows.BY_POSITION
         ? change.comparePosition(newest)

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.KeyOrderRule;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,16 +36,20 @@ public interface KeyTable {
    * Returns a writer that orders each key's rows before it passes them to {@code writer}.
    *
    * @param columns those of this table
-   * @param rules null unless different vnodes of a key are different splits
+   * @param rules null unless the connection checks key order
+   * @param mergesKeys see {@link SqlSession#mergesKeys}
    */
   default RowWriter createOrderingWriter(
       RowWriter writer,
       SqlSinkOptions options,
+      SinkClaim claim,
       List<TableColumn> columns,
-      @Nullable Supplier<KeyOrderRule> rules) {
+      @Nullable Supplier<KeyOrderRule> rules,
+      boolean mergesKeys) {
     KeyTable table = AdoptedKeyTable.wrapTable(this, columns, options.keyOrder());
     return options.mode() == WriteMode.UPSERT
-        ? new NewestRowWriter(writer, table, options, rules)
+        ? new NewestRowWriter(
+            writer, table, options, rules, mergesKeys, new VersionColumns(claim, options))
         : new LatestValueWriter(writer, table, options);
   }
 

@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.KeyVersions;
+import io.epochlog.rpc.proto.JobRecord;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -210,7 +211,8 @@ final class KeyTableTakeover {
   }
 
   /** Applies {@code decision} within the open transaction. */
-  void applyDecision(SqlSession session, Decision decision) throws SQLException, SinkException {
+  void applyDecision(SqlSession session, Decision decision, Optional<JobRecord> job)
+      throws SQLException, SinkException {
     if (!(decision instanceof Unchanged)) {
       Statements.executeSql(location.connection(), "DROP TABLE IF EXISTS " + ownTable);
     }
@@ -229,8 +231,18 @@ final class KeyTableTakeover {
       }
       if (adopted.isOtherLog()) {
         AdoptedKeyTable.markTable(location, ownTable, claim.sinkId());
+      } else if (job.isPresent() && choice.isEmpty() && hasOtherVersionColumn(adopted, job.get())) {
+        // That column may have had the index of the present one.
+        Statements.executeSql(location.connection(), "DROP TABLE " + ownTable);
       }
     }
+  }
+
+  private boolean hasOtherVersionColumn(Adopted adopted, JobRecord job) {
+    VersionColumns columns = new VersionColumns(claim, options);
+    return findOwner(adopted.table())
+        .filter(owner -> columns.hasChangedSince(job, owner.getSinkId()))
+        .isPresent();
   }
 
   private Decision decideWithVersions(

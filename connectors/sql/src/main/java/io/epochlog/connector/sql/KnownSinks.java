@@ -5,6 +5,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.TargetRecord;
@@ -139,7 +140,7 @@ final class KnownSinks {
   }
 
   /** The options may be those of another type of sink, so they need not be valid here. */
-  private static Optional<TableName> parseName(ConnectorOptions sinkOptions, String key) {
+  static Optional<TableName> parseName(ConnectorOptions sinkOptions, String key) {
     Optional<String> text = sinkOptions.getList(key).stream().findFirst();
     try {
       return text.map(TableName::parse);
@@ -149,6 +150,6 @@ final class KnownSinks {
   }
 
   private static Optional<String> findVersionColumn(ConnectorOptions sinkOptions) {
-    return sinkOptions.getList("version_column").stream().findFirst();
+    return KeyVersions.findVersionColumn(sinkOptions.toSpec());
   }
 }

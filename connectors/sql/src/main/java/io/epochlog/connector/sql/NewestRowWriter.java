@@ -25,6 +25,8 @@ final class NewestRowWriter implements RowWriter {
   private final KeyTable keyTable;
   private final SqlSinkOptions options;
   private final @Nullable Supplier<KeyOrderRule> rules;
+  private final boolean mergesKeys;
+  private final KeyHistory.VersionIndexFilter versionIndexes;
 
   private record KeyInVnode(KeyHistory history, int vnode) {}
 
@@ -32,11 +34,15 @@ final class NewestRowWriter implements RowWriter {
       RowWriter upserts,
       KeyTable keyTable,
       SqlSinkOptions options,
-      @Nullable Supplier<KeyOrderRule> rules) {
+      @Nullable Supplier<KeyOrderRule> rules,
+      boolean mergesKeys,
+      KeyHistory.VersionIndexFilter versionIndexes) {
     this.upserts = upserts;
     this.keyTable = keyTable;
     this.options = options;
     this.rules = rules;
+    this.mergesKeys = mergesKeys;
+    this.versionIndexes = versionIndexes;
   }
 
   @Override
@@ -55,7 +61,10 @@ final class NewestRowWriter implements RowWriter {
   public Optional<RowWriter> findFallback(SQLException error) {
     return upserts
         .findFallback(error)
-        .map(fallback -> new NewestRowWriter(fallback, keyTable, options, rules));
+        .map(
+            fallback ->
+                new NewestRowWriter(
+                    fallback, keyTable, options, rules, mergesKeys, versionIndexes));
   }
 
   /** A row of unknown order is rejected only if no later row decides the key's result. */
@@ -69,8 +78,8 @@ final class NewestRowWriter implements RowWriter {
       KeyTable.Entry entry = entries.get(index);
       KeyHistory history = historiesByRowId.get(entry.rowId());
       if (history == null) {
-        history = new KeyHistory(entry.history(), options.keyOrder());
-        history.setRule(rule);
+        history = new KeyHistory(entry.history(), options.keyOrder(), versionIndexes);
+        history.setRule(rule, rule != null && !mergesKeys);
         historiesByRowId.put(entry.rowId(), history);
       }
       KeyChange change = createChange(rows, rowIndexes[index]);

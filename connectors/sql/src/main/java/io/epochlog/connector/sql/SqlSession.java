@@ -92,6 +92,9 @@ public interface SqlSession {
       SinkTables tables, List<ColumnMapping> columns, @Nullable Supplier<KeyOrderRule> rules)
       throws SQLException, SinkException;
 
+  /** Creates the probe of that writer's table, in mode upsert. Runs in auto-commit mode. */
+  KeyProbe createKeyProbe(List<ColumnMapping> keyColumns) throws SQLException, SinkException;
+
   /**
    * Is present if that writer checks key order, and each row of its table is one key of the log.
    */

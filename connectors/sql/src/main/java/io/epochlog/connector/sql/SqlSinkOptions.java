@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregation not null exactly in mode increment, which a grouped query also has
  * @param isGrouped whether {@code aggregation} is that of a query
+ * @param hasFilter whether the sink's query has WHERE
  * @param progressTable null selects the default table in the target table's schema
  * @param deadLetterTable null if a rejected row stops the sink
  * @param deadLetterForeignKeys the foreign keys whose violations are dead letters
@@ -33,6 +34,7 @@ public record SqlSinkOptions(
     WriteMode mode,
     @Nullable Aggregation aggregation,
     boolean isGrouped,
+    boolean hasFilter,
     @Nullable TableName progressTable,
     @Nullable TableName deadLetterTable,
     Set<String> deadLetterForeignKeys,
@@ -57,6 +59,7 @@ public record SqlSinkOptions(
             mode,
             mode == WriteMode.INCREMENT ? grouping.orElseGet(() -> createIncrement(schema)) : null,
             grouping.isPresent(),
+            options.toSpec().getQuery().hasFilter(),
             parseProgressTable(options),
             options.findValue("dead_letter_table", TableName::parse).orElse(null),
             Set.copyOf(options.getList("dead_letter_foreign_keys")),

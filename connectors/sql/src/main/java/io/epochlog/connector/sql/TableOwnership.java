@@ -343,7 +343,7 @@ final class TableOwnership {
             && !location.isListed(adopted.table()))) {
       return false;
     }
-    takeover.applyDecision(session, decision);
+    takeover.applyDecision(session, decision, job);
     if (job.isPresent()) {
       if (allowsReplay(ownRows)) {
         fence.liftFence(claim.sinkId(), location.progressTable());

@@ -35,6 +35,7 @@ final class TargetTable {
   private final TableName table;
   private final List<TableColumn> tableColumns;
   private final RowWriter writer;
+  private final @Nullable KeyProbe keyProbe;
   private final RejectionPolicy policy;
   private final Optional<RolledBackRows> rolledBackRows;
   private final boolean acceptsRetractions;
@@ -63,6 +64,10 @@ final class TargetTable {
     List<ColumnMapping> columns =
         new TableCatalog(session, connection, options).matchColumns(table, tableColumns);
     writer = writerFactory.createWriter(columns);
+    keyProbe =
+        options.mode() == WriteMode.UPSERT && options.hasFilter()
+            ? session.createKeyProbe(options.listKeyColumns(columns))
+            : null;
     policy = new RejectionPolicy(session, options, table, columns, initialColumnCount);
     statementLimit = session.getStatementLimit();
     rolledBackRows = session.findRolledBackRows();
@@ -197,6 +202,16 @@ final class TargetTable {
   /** Writes all rows, or none and returns the refusal of a row or the statement's timeout. */
   Optional<SQLException> tryWriteRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     Optional<SQLException> error = tryWithFallback(rows, rowIndexes);
+    if (keyProbe != null && error.filter(session::isRowError).isPresent()) {
+      // A filter makes a delete of each excluded row, which has no effect if its key cannot exist.
+      BitSet skippedRows =
+          keyProbe.findUnstorableKeys(
+              rows, Arrays.stream(rowIndexes).filter(rows::isRetraction).toArray());
+      if (!skippedRows.isEmpty()) {
+        return tryWriteRows(
+            rows, Arrays.stream(rowIndexes).filter(row -> !skippedRows.get(row)).toArray());
+      }
+    }
     return error.filter(session::isRowError).isPresent() && canOmitValues(rows, rowIndexes)
         ? tryWithFallback(
             rows.copyRows(rowIndexes, rows::isRetraction, unusedColumns),

@@ -9,6 +9,7 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.DatabaseFile;
+import io.epochlog.connector.sql.KeyProbe;
 import io.epochlog.connector.sql.PositionColumns;
 import io.epochlog.connector.sql.PositionTable;
 import io.epochlog.connector.sql.ProgressStore;
@@ -18,6 +19,7 @@ import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSession;
+import io.epochlog.connector.sql.SqlSession.Violation;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableCatalog;
@@ -52,6 +54,7 @@ final class SqliteSession implements SqlSession {
 
   private final List<Path> files;
   private final Path file;
+  private final SinkClaim claim;
   private final SqlSinkOptions options;
   private final Duration lockTimeout;
   private final boolean marksTables;
@@ -70,7 +73,7 @@ final class SqliteSession implements SqlSession {
 
   SqliteSession(
       List<Path> files,
-      int shardIndex,
+      SinkClaim claim,
       SqlSinkOptions options,
       Duration lockTimeout,
       boolean marksTables,
@@ -78,7 +81,8 @@ final class SqliteSession implements SqlSession {
     this.rolledBackRows = rolledBackRows;
     this.marksTables = marksTables;
     this.files = files;
-    file = files.get(shardIndex);
+    this.claim = claim;
+    file = files.get(claim.shardIndex());
     this.options = options;
     this.lockTimeout = lockTimeout;
   }
@@ -286,7 +290,12 @@ final class SqliteSession implements SqlSession {
     TableCatalog catalog = new TableCatalog(this, opened, options);
     return new SqliteKeyTable(opened, catalog, tables.getKeyTable(), keyColumns, collations)
         .createOrderingWriter(
-            writer, options, describeTable(tables.getKeyTable()), mergesKeys ? null : rules);
+            writer, options, claim, describeTable(tables.getKeyTable()), rules, mergesKeys);
+  }
+
+  @Override
+  public KeyProbe createKeyProbe(List<ColumnMapping> keyColumns) {
+    return new SqliteKeyProbe(keyColumns);
   }
 
   @Override

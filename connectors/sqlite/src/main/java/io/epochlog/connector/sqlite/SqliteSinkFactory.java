@@ -205,8 +205,7 @@ public final class SqliteSinkFactory implements SinkFactory {
     @Override
     public SqlSinkConnection createConnection(SinkClaim claim) {
       SqliteSession session =
-          new SqliteSession(
-              files, claim.shardIndex(), options, lockTimeout, marksTables, rolledBackRows);
+          new SqliteSession(files, claim, options, lockTimeout, marksTables, rolledBackRows);
       return new SqlSinkConnection(session, options, claim);
     }
   }

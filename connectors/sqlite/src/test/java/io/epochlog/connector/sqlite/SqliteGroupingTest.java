@@ -1,14 +1,15 @@
 package io.epochlog.connector.sqlite;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.testing.SqlGroupingContract;
+import io.epochlog.testing.SqlQueryContract;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 
-final class SqliteGroupingTest extends SqlGroupingContract {
+final class SqliteGroupingTest extends SqlQueryContract {
   @TempDir Path directory;
 
   @Override
@@ -19,5 +20,10 @@ final class SqliteGroupingTest extends SqlGroupingContract {
   @Override
   protected Connection openConnection() throws SQLException {
     return DriverManager.getConnection("jdbc:sqlite:" + directory.resolve("groups.db"));
+  }
+
+  @Override
+  protected List<String> createRestrictedKeyTypes() {
+    return List.of("int");
   }
 }

@@ -1,0 +1,95 @@
+package io.epochlog.connector.postgres;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.KeyProbe;
+import io.epochlog.connector.sql.RejectedRowException;
+import io.epochlog.connector.sql.RowBuffer;
+import io.epochlog.connector.sql.SqlSession;
+import io.epochlog.connector.sql.Statements;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** Encodes each key, and stages the others, because only the server knows an enum's labels. */
+final class PostgresKeyProbe implements KeyProbe {
+  private static final String DATA_EXCEPTION_CLASS = "22";
+
+  private final Connection connection;
+  private final CopyChunk chunk;
+  private final List<ColumnEncoder> encoders = new ArrayList<>();
+  private final StagingTable staging;
+
+  PostgresKeyProbe(KeyedTarget target, List<ColumnMapping> keyColumns)
+      throws SQLException, SinkException {
+    connection = target.connection();
+    chunk = target.channel().getChunk();
+    for (ColumnMapping column : keyColumns) {
+      if (!target.getType(column).needsTextInput(column.source().type())) {
+        encoders.add(new ColumnEncoder(column, target.getType(column)));
+      }
+    }
+    staging = target.createStagingTable("epochlog_probed_keys", keyColumns);
+  }
+
+  @Override
+  public BitSet findUnstorableKeys(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    BitSet unstorableRows = new BitSet();
+    for (int row : rowIndexes) {
+      unstorableRows.set(row, !canEncodeKey(rows, row));
+    }
+    bisectKeys(
+        rows,
+        Arrays.stream(rowIndexes).filter(row -> !unstorableRows.get(row)).toArray(),
+        unstorableRows);
+    return unstorableRows;
+  }
+
+  private boolean canEncodeKey(RowBuffer rows, int row) throws SQLException {
+    try {
+      for (ColumnEncoder encoder : encoders) {
+        chunk.rowCount = 1;
+        chunk.rows[0] = row;
+        chunk.offsets[0] = 0;
+        chunk.convertedFields.clear();
+        byte[] field = new byte[encoder.measureFields(rows, chunk) + chunk.offsets[0]];
+        chunk.offsets[0] = 0;
+        encoder.writeFields(rows, chunk, field);
+      }
+      return true;
+    } catch (RejectedRowException _) {
+      return false;
+    }
+  }
+
+  private void bisectKeys(RowBuffer rows, int[] rowIndexes, BitSet unstorableRows)
+      throws SQLException {
+    if (rowIndexes.length == 0 || tryStageKeys(rows, rowIndexes)) {
+      return;
+    }
+    if (rowIndexes.length == 1) {
+      unstorableRows.set(rowIndexes[0]);
+      return;
+    }
+    int middle = rowIndexes.length / 2;
+    bisectKeys(rows, Arrays.copyOfRange(rowIndexes, 0, middle), unstorableRows);
+    bisectKeys(rows, Arrays.copyOfRange(rowIndexes, middle, rowIndexes.length), unstorableRows);
+  }
+
+  private boolean tryStageKeys(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    try {
+      staging.stageRows(rows, rowIndexes);
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getSQLState()).startsWith(DATA_EXCEPTION_CLASS)) {
+        throw e;
+      }
+      Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
+      return false;
+    }
+    Statements.executeSql(connection, staging.takeClearSql());
+    return true;
+  }
+}

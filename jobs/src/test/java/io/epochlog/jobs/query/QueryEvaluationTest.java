@@ -1,0 +1,98 @@
+package io.epochlog.jobs.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.query.SinkQuery;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryPlan;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tests what a planned query makes of filtered rows and retractions. */
+final class QueryEvaluationTest {
+  private static final Schema SCHEMA =
+      new Schema(
+          List.of(
+              new Column("id", ColumnType.INT64),
+              new Column("version", ColumnType.parse("float64")),
+              new Column("amount", ColumnType.INT64)),
+          List.of("id"));
+
+  private final RowBatch rows = new RowBatch(SCHEMA);
+
+  @Test
+  void skipsAFilteredRowWithoutAValidVersion() throws SinkException {
+    addRow(Operation.INSERT, null, 0L);
+    addRow(Operation.UPDATE_AFTER, Double.NaN, 0L);
+    addRow(Operation.INSERT, 5.0, 0L);
+    addRow(Operation.INSERT, null, 1L);
+    addRow(Operation.DELETE, null, null);
+    QueryPlan plan =
+        QueryPlanner.planQuery("SELECT version, id FROM log WHERE amount > 0", SCHEMA, true)
+            .toBuilder()
+            .setDeletesFilteredKeys(true)
+            .build();
+
+    assertThat(evaluateRows(createOptions(plan).withOption("version_column", "version")))
+        .containsExactly("2 DELETE", "3 INSERT", "4 DELETE");
+    assertThat(evaluateRows(createOptions(plan)))
+        .containsExactly("0 DELETE", "1 DELETE", "2 DELETE", "3 INSERT", "4 DELETE");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "UPDATE_BEFORE"})
+  void rejectsARetractionThatHasOnlyAKey(Operation operation) {
+    addRow(operation, null, null);
+    QueryPlan plan =
+        QueryPlanner.planQuery("SELECT amount, count(*) FROM log GROUP BY 1", SCHEMA, true);
+
+    assertThatThrownBy(() -> evaluateRows(createOptions(plan)))
+        .hasMessageContaining("has only a key");
+  }
+
+  private void addRow(Operation operation, @Nullable Double version, @Nullable Long amount) {
+    RowBuilder row = rows.beginRow().setLong(0, 1);
+    if (version != null) {
+      row.setDouble(1, version);
+    }
+    if (amount != null) {
+      row.setLong(2, amount);
+    }
+    row.endRow(operation, 0);
+    rows.getSequences()[rows.getRowCount() - 1] = rows.getRowCount() - 1;
+  }
+
+  private static ConnectorOptions createOptions(QueryPlan plan) {
+    return ConnectorOptions.create("postgres", Path.of(".")).withQuery(plan);
+  }
+
+  /** Returns the sequence and the operation of each output row. */
+  private List<String> evaluateRows(ConnectorOptions options) throws SinkException {
+    List<String> results = new ArrayList<>();
+    rows.setEpoch(new Epoch(1));
+    new SinkQuery(SCHEMA, options.toSpec())
+        .createEvaluator()
+        .evaluateRows(
+            rows,
+            (output, _, _) -> {
+              for (int row = 0; row < output.getRowCount(); row++) {
+                results.add(output.getSequence(row) + " " + output.getOperation(row));
+              }
+            });
+    return results;
+  }
+}

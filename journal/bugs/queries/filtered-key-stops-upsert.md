@@ -1,0 +1,11 @@
+# An upsert stopped at rows that its filter excluded
+
+**Found by** an independent model tester of queries and SQL sinks. Excluded keys such as `terminal-10` stopped a sink whose key column is a `uuid`, or became dead letters.
+
+**Cause.** An excluded row becomes a delete, and the writer had to convert its key.
+
+**Fix.** When a sink with a filter has a refused write, a `KeyProbe` finds the deletes whose key the key columns cannot hold, and the write is repeated without them. The probe sees only the key columns, so no other error is mistaken for that. Sinks without a filter keep their dead letters, which belong to rejected inserts.
+
+**Cost.** Only after a refused write. Keys that only the server can refuse, such as unknown enum labels, are found by bisection. Not measured.
+
+**Test.** `SqlQueryContract.skipsTheDeleteOfAFilteredKeyThatTheTableCannotHold`

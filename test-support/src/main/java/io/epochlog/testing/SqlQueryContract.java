@@ -1,0 +1,149 @@
+package io.epochlog.testing;
+
+import static io.epochlog.core.row.Operation.DELETE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ReplacementKind;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.QueryPlans;
+import io.epochlog.rpc.proto.QueryExpression;
+import io.epochlog.rpc.proto.QueryPlan;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The tests of queries without groups that every SQL sink passes. The database starts empty. */
+public abstract class SqlQueryContract extends SqlGroupingContract {
+  private static final Schema LOG_SCHEMA =
+      SinkContract.createSchema("id string", "version int64", "revision int64", "name string");
+
+  private final FakeCatalog.FakeJob job = new FakeCatalog().submitJob(LOG_SCHEMA, "split");
+
+  @ParameterizedTest
+  @CsvSource({"true,1", "false,1", "true,2"})
+  void keepsDeletedVersionsIfAQueryMovesTheVersionColumn(boolean isReplacement, int successorCount)
+      throws Exception {
+    executeSql(
+        "CREATE TABLE events (id text PRIMARY KEY, version bigint, revision bigint, name text)");
+    job.addSink(createUpsertOptions().withOption("version_column", "version"));
+    commitRows(driver -> driver.addRow(0, "a", 1, 0, "").addChange(DELETE, 0, "b", 3, 0, ""));
+
+    for (int index = 0; index < successorCount; index++) {
+      ConnectorOptions options = createVersionedOptions("version", "id", "name", "version");
+      if (isReplacement) {
+        job.replaceSink(options, ReplacementKind.REPLACED);
+      } else {
+        job.removeSink();
+        job.addSink(options).allowReplay();
+      }
+      commitRows(driver -> driver.addRow(0, "a", "", 2));
+    }
+    commitRows(driver -> driver.addRow(0, "b", "late", 2));
+
+    assertThat(queryColumn("SELECT id || '=' || version FROM events")).containsExactly("a=2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ignoresTheVersionsOfAnotherColumn(boolean hasSameIndex) throws Exception {
+    executeSql("CREATE TABLE events (id text PRIMARY KEY, version bigint, revision bigint)");
+    job.addSink(createVersionedOptions("version", "id", "version", "revision"));
+    commitRows(driver -> driver.addRow(0, "a", 100, 1));
+
+    job.replaceSink(
+        hasSameIndex
+            ? createVersionedOptions("revision", "id", "revision", "version")
+            : createVersionedOptions("revision", "id", "version", "revision"),
+        ReplacementKind.REPLACED);
+    commitRows(driver -> driver.addRow(0, "a", 2, 2));
+
+    assertThat(queryColumn("SELECT revision FROM events")).containsExactly("2");
+  }
+
+  /**
+   * Returns key types that hold the texts {@code 7} to {@code 9}, and neither {@code 007} nor
+   * {@code 7.0}.
+   */
+  protected abstract List<String> createRestrictedKeyTypes() throws SQLException;
+
+  @Test
+  void skipsTheDeleteOfAFilteredKeyThatTheTableCannotHold() throws Exception {
+    for (String keyType : createRestrictedKeyTypes()) {
+      executeSql("DROP TABLE IF EXISTS events");
+      executeSql("CREATE TABLE events (id %s PRIMARY KEY, name text)".formatted(keyType));
+      QueryPlan.Builder plan = createPlan("id", "name").setDeletesFilteredKeys(true);
+      plan.getFilterBuilder().setOperator(QueryExpression.Operator.IS_NULL);
+      ConnectorOptions options = createUpsertOptions().withQuery(plan.build());
+      job.addSink(options);
+
+      commitRows(driver -> driver.addRow(0, "7", "kept").addRow(0, "8", "deleted"));
+      commitRows(
+          driver ->
+              driver
+                  .addChange(DELETE, 0, "007", "")
+                  .addChange(DELETE, 0, "8", "")
+                  .addRow(0, "9", "added")
+                  .addChange(DELETE, 0, "7.0", ""));
+
+      assertThat(queryColumn("SELECT name FROM events ORDER BY id"))
+          .as(keyType)
+          .containsExactly("kept", "added");
+      SinkContract.assertFailure(
+          SinkException.Kind.REJECTED, () -> commitRows(driver -> driver.addRow(0, "007", "")));
+      job.removeSink();
+    }
+  }
+
+  private ConnectorOptions createUpsertOptions() {
+    return getConnectionOptions().withOption("table", "events").withOption("mode", "upsert");
+  }
+
+  private ConnectorOptions createVersionedOptions(String versionColumn, String... columnNames) {
+    return createUpsertOptions()
+        .withOption("version_column", versionColumn)
+        .withQuery(createPlan(columnNames).build());
+  }
+
+  private static QueryPlan.Builder createPlan(String... columnNames) {
+    QueryPlan.Builder plan = QueryPlan.newBuilder().addKey("id");
+    for (String name : columnNames) {
+      plan.addColumns(QueryPlans.selectColumn(LOG_SCHEMA, LOG_SCHEMA.findColumnIndex(name)));
+    }
+    return plan;
+  }
+
+  private void commitRows(UnaryOperator<SinkDriver> rowAdder) throws SinkException {
+    try (SinkDriver driver = job.createDriver(0)) {
+      driver.claimVnodes();
+      rowAdder.apply(driver).commitRows();
+    }
+  }
+
+  private void executeSql(String sql) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  private List<String> queryColumn(String sql) throws SQLException {
+    try (Connection connection = openConnection();
+        ResultSet results = connection.createStatement().executeQuery(sql)) {
+      List<String> values = new ArrayList<>();
+      while (results.next()) {
+        values.add(results.getString(1));
+      }
+      return values;
+    }
+  }
+}
