@@ -21,12 +21,14 @@ import java.util.List;
 public final class ConsumerJob implements LogReader.Handler {
   private final LogReader reader;
   private final Path stateFile;
+  private List<String> storedState;
   private long rowCount;
   private long totalCents;
 
-  private ConsumerJob(LogReader reader, Path stateFile, List<String> state) {
+  ConsumerJob(LogReader reader, Path stateFile, List<String> state) {
     this.reader = reader;
     this.stateFile = stateFile;
+    storedState = state;
     rowCount = Long.parseLong(state.get(0));
     totalCents = Long.parseLong(state.get(1));
   }
@@ -34,8 +36,7 @@ public final class ConsumerJob implements LogReader.Handler {
   /** Continues from the stored totals until the job's input has ended. */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path stateFile = Path.of(arguments[1]).toAbsolutePath();
-    List<String> state =
-        Files.exists(stateFile) ? Files.readAllLines(stateFile) : List.of("0", "0");
+    List<String> state = readState(stateFile);
     ReaderConfig config =
         ReaderConfig.create(Path.of(arguments[0]), "totals", "reader")
             .withPositions(state.subList(2, state.size()));
@@ -59,12 +60,21 @@ public final class ConsumerJob implements LogReader.Handler {
 
   @Override
   public void handleBarrier(Barrier barrier) {
-    String state = rowCount + "\n" + totalCents + "\n" + barrier.getPosition() + "\n";
-    try {
-      DurableFiles.replaceFile(stateFile, state.getBytes(UTF_8));
+    List<String> state = List.of("" + rowCount, "" + totalCents, barrier.getPosition());
+    try (StateLock unusedLock = new StateLock(stateFile)) {
+      // A superseded reader may get barriers before it learns of its successor.
+      if (!readState(stateFile).equals(storedState)) {
+        throw new IllegalStateException("another process has written " + stateFile);
+      }
+      DurableFiles.replaceFile(stateFile, (String.join("\n", state) + "\n").getBytes(UTF_8));
+      storedState = state;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     reader.commitBarrier(barrier);
+  }
+
+  private static List<String> readState(Path stateFile) throws IOException {
+    return Files.exists(stateFile) ? Files.readAllLines(stateFile) : List.of("0", "0");
   }
 }

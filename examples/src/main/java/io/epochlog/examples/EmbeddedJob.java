@@ -25,8 +25,11 @@ public final class EmbeddedJob {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Path stateFile = Path.of(arguments[2]).toAbsolutePath();
     long limit = Long.parseLong(arguments[3]);
-    try (LogClient log =
-        LogClient.connect(Path.of(arguments[0]), arguments[1], stateFile.toString())) {
+    // A second process waits, because its restore would discard a checkpoint that this one may
+    // store.
+    try (StateLock unusedLock = new StateLock(stateFile);
+        LogClient log =
+            LogClient.connect(Path.of(arguments[0]), arguments[1], stateFile.toString())) {
       State state =
           Files.exists(stateFile)
               ? State.readFile(stateFile)

@@ -1,6 +1,7 @@
 package io.epochlog.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
@@ -9,6 +10,8 @@ import io.epochlog.cli.cluster.LocalClusterOptions;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
+import io.epochlog.client.consumer.LogReader;
+import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,9 +72,16 @@ class ExamplesIT {
     submitJob("totals.yaml");
     Path stateFile = directory.resolve("totals");
     Path configFile = cluster.getClientConfigFile().resolveSibling("consumer.yaml");
-    for (int run = 0; run < 2; run++) {
-      ConsumerJob.main(new String[] {configFile.toString(), stateFile.toString()});
+    try (LogReader reader = LogReader.open(ReaderConfig.create(configFile, "totals", "reader"))) {
+      ConsumerJob superseded = new ConsumerJob(reader, stateFile, List.of("0", "0"));
+      for (int run = 0; run < 2; run++) {
+        ConsumerJob.main(new String[] {configFile.toString(), stateFile.toString()});
 
+        assertThat(Files.readAllLines(stateFile)).startsWith("100000");
+      }
+
+      assertThatThrownBy(() -> superseded.handleBarrier(reader.getStart()))
+          .hasMessageContaining("another process has written");
       assertThat(Files.readAllLines(stateFile)).startsWith("100000");
     }
     runLauncher("job", "wait", "totals", "--timeout", "1m");

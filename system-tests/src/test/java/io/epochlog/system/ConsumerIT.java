@@ -2,6 +2,7 @@ package io.epochlog.system;
 
 import static io.epochlog.system.TestCluster.JOB_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -13,14 +14,20 @@ import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -156,7 +163,8 @@ class ConsumerIT {
         .isEqualTo(repeated.output());
     assertThat(cluster.tryCommand("sink", "commit", JOB_NAME, "all", repeated.errors()).errors())
         .contains("another consumer");
-    cluster.runCommand("sink", "commit", JOB_NAME, CONSUMER, repeated.errors());
+    String jvmNotice = "Picked up JAVA_TOOL_OPTIONS: -Djava.io.tmpdir=/var/tmp\n";
+    cluster.runCommand("sink", "commit", JOB_NAME, CONSUMER, jvmNotice + repeated.errors());
     assertThat(cluster.runCommand("consume", JOB_NAME, CONSUMER, "--follow")).isEmpty();
 
     assertThat(cluster.runCommand("consume", JOB_NAME, "all"))
@@ -164,6 +172,59 @@ class ConsumerIT {
         .contains("amount");
     assertThat(cluster.runCommand("consume", JOB_NAME, "all", "--follow")).isEmpty();
     cluster.runCommand("job", "wait", JOB_NAME);
+  }
+
+  @Test
+  void endsAReaderThatCannotContinueExactly() throws Exception {
+    submitJob(1000, "");
+    cluster.waitForJob("all rows are saved", job -> job.getSavedRows() == 1000);
+    try (LogReader reader = LogReader.open(createConfig())) {
+      assertThatThrownBy(
+              () ->
+                  readToEnd(
+                      reader,
+                      _ -> {
+                        throw new UnsupportedOperationException("the store has failed");
+                      }))
+          .hasMessage("the store has failed");
+      assertThatThrownBy(() -> reader.pollRows(Duration.ZERO, createHandler(_ -> {})))
+          .hasMessage("the reader has failed; open a new one");
+    }
+
+    Barrier last;
+    try (LogReader predecessor = LogReader.open(createConfig())) {
+      last = readToEnd(predecessor);
+    }
+    try (LogReader reader = LogReader.open(createConfig())) {
+      reader.commitBarrier(last);
+      assertThat(cluster.getJob().getBacklogRows()).isZero();
+      assertFenced(() -> reader.pollRows(Duration.ZERO, createHandler(_ -> {})), "not reached");
+    }
+  }
+
+  @Test
+  void fencesAReaderWhoseJobGainsAKey() throws Exception {
+    List<Long> expected = submitJob(1000, "rows_per_second: 5");
+    try (LogReader reader = LogReader.open(createConfig())) {
+      Files.writeString(
+          cluster.getDirectory().resolve("job.key"),
+          Base64.getEncoder().encodeToString(new byte[32]));
+      Path jobFile = Path.of(writeJob(""));
+      Files.writeString(jobFile, "encryption_key_file: job.key", StandardOpenOption.APPEND);
+      cluster.runCommand("job", "update", jobFile.toString());
+
+      assertFenced(() -> readToEnd(reader), "has gained an encryption key");
+    }
+    cluster.waitForJob("all rows are saved", job -> job.getSavedRows() == 1000);
+    assertThat(cluster.runCommand("consume", JOB_NAME, CONSUMER, "--no-commit"))
+        .hasLineCount(expected.size());
+  }
+
+  private static void assertFenced(ThrowingCallable call, String expectedReason) {
+    assertThatExceptionOfType(RpcException.class)
+        .isThrownBy(call)
+        .withMessageContaining(expectedReason)
+        .matches(error -> error.getCode() == ErrorCode.FENCED);
   }
 
   private void injectFault(int round) throws IOException {
@@ -221,19 +282,26 @@ class ConsumerIT {
 
   private static Barrier readToEnd(LogReader reader) throws InterruptedException {
     List<Barrier> barriers = new ArrayList<>();
-    LogReader.Handler handler =
-        new LogReader.Handler() {
-          @Override
-          public void handleRows(RowBatch rows) {}
-
-          @Override
-          public void handleBarrier(Barrier barrier) {
-            barriers.add(barrier);
-          }
-        };
-    while (!reader.hasEnded()) {
-      reader.pollRows(Duration.ofMillis(100), handler);
-    }
+    readToEnd(reader, barriers::add);
     return barriers.getLast();
+  }
+
+  private static void readToEnd(LogReader reader, Consumer<Barrier> barrierHandler)
+      throws InterruptedException {
+    while (!reader.hasEnded()) {
+      reader.pollRows(Duration.ofMillis(100), createHandler(barrierHandler));
+    }
+  }
+
+  private static LogReader.Handler createHandler(Consumer<Barrier> barrierHandler) {
+    return new LogReader.Handler() {
+      @Override
+      public void handleRows(RowBatch rows) {}
+
+      @Override
+      public void handleBarrier(Barrier barrier) {
+        barrierHandler.accept(barrier);
+      }
+    };
   }
 }

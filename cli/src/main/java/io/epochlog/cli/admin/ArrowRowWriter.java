@@ -42,17 +42,21 @@ import org.apache.arrow.vector.types.pojo.FieldType;
 /** Writes rows as an Arrow IPC stream, with the fields of {@link RowJson}. */
 final class ArrowRowWriter implements AutoCloseable {
   private final BufferAllocator allocator = new RootAllocator();
-  private final BigIntVector epochs = new BigIntVector("_epoch", allocator);
-  private final IntVector vnodes = new IntVector("_vnode", allocator);
-  private final BigIntVector sequences = new BigIntVector("_seq", allocator);
-  private final VarCharVector operations = new VarCharVector("_operation", allocator);
+  private final BigIntVector epochs;
+  private final IntVector vnodes;
+  private final BigIntVector sequences;
+  private final VarCharVector operations;
   private final List<FieldVector> columns;
   private final VectorSchemaRoot batch;
   private final OutputStream output;
   private final ArrowStreamWriter writer;
 
   /** Writes the schema. {@code target} is never closed. */
-  ArrowRowWriter(Schema schema, OutputStream target) throws IOException {
+  ArrowRowWriter(Schema schema, PositionFields fields, OutputStream target) throws IOException {
+    epochs = new BigIntVector(fields.epoch(), allocator);
+    vnodes = new IntVector(fields.vnode(), allocator);
+    sequences = new BigIntVector(fields.sequence(), allocator);
+    operations = new VarCharVector(fields.operation(), allocator);
     columns =
         schema.columns().stream()
             .map(column -> createField(column.name(), column.type()).createVector(allocator))

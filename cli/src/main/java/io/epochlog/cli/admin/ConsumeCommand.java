@@ -1,12 +1,16 @@
 package io.epochlog.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.common.CommandException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -52,20 +56,25 @@ public final class ConsumeCommand extends ClientCommand
       description = "Commit nothing, and print a token for 'sink commit' to standard error.")
   boolean noCommit;
 
+  @Option(
+      names = PositionFields.PREFIX_OPTION,
+      paramLabel = "TEXT",
+      description = PositionFields.PREFIX_DESCRIPTION)
+  String positionPrefix = PositionFields.DEFAULT_PREFIX;
+
+  private @Nullable PositionFields fields;
   private @Nullable Barrier newBarrier;
   private @Nullable ArrowRowWriter arrowWriter;
   private boolean wasPaused;
 
   @Override
-  @SuppressWarnings("ClosingStandardOutputStreams") // ArrowRowWriter never closes its target.
   public Integer call() throws IOException, InterruptedException {
     if (follow && noCommit) {
       throw new CommandException(
           "--follow cannot be combined with --no-commit, because 'sink commit' would end this reader; run the command repeatedly without --follow");
     }
     try (LogReader reader = LogReader.open(createReaderConfig(jobName, sinkName));
-        ArrowRowWriter writer =
-            format == Format.ARROW ? new ArrowRowWriter(reader.getSchema(), System.out) : null) {
+        ArrowRowWriter writer = prepareOutput(reader.getSchema())) {
       arrowWriter = writer;
       long endEpoch = noCommit ? reader.getLastReadableEpoch() : reader.getHeadEpoch();
       Barrier barrier = reader.getStart();
@@ -100,13 +109,30 @@ public final class ConsumeCommand extends ClientCommand
     if (arrowWriter != null) {
       arrowWriter.writeRows(rows);
     } else {
-      printText(RowJson.formatRows(rows, rows.getRowCount(), /* hasSequences= */ true));
+      printText(
+          RowJson.formatRows(
+              rows, rows.getRowCount(), /* hasSequences= */ true, requireNonNull(fields)));
     }
   }
 
   @Override
   public void handleBarrier(Barrier barrier) {
     newBarrier = barrier;
+  }
+
+  /**
+   * Returns the token in what {@code --no-commit} has printed to standard error, where the JVM and
+   * the logger print lines too. Text without exactly one token is returned unchanged.
+   */
+  static String extractToken(String errorOutput) {
+    List<String> tokens = errorOutput.lines().filter(Barrier::isPosition).toList();
+    return tokens.size() == 1 ? tokens.getFirst() : errorOutput;
+  }
+
+  /** Returns the writer of the Arrow format, if that is selected. */
+  private @Nullable ArrowRowWriter prepareOutput(Schema schema) throws IOException {
+    fields = PositionFields.create(positionPrefix, schema);
+    return format == Format.ARROW ? new ArrowRowWriter(schema, fields, System.out) : null;
   }
 
   /** With {@code --no-commit} a pause is an error, because standard error carries the token. */

@@ -114,8 +114,9 @@ public final class JobCommand extends AdminCommand {
               description = TIMEOUT_DESCRIPTION)
           Duration timeout) {
     EndedInputCheck check = new EndedInputCheck();
+    JobPoller poller = new JobPoller(jobName);
     waitForGoal(
-        admin -> JobProgress.measureCompletion(check.checkJob(admin, admin.getJobStatus(jobName))),
+        admin -> JobProgress.measureCompletion(check.checkJob(admin, poller.fetchStatus(admin))),
         timeout);
   }
 
@@ -223,13 +224,15 @@ public final class JobCommand extends AdminCommand {
               defaultValue = "1m",
               description = "Default: 1m.")
           Duration timeout) {
+    JobPoller poller = new JobPoller(jobName);
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
+      boolean hasSource = poller.fetchStatus(admin).getSpec().hasSource();
       admin.updateJob(createUpdate(jobName).setPaused(true).build());
-      if (!admin.getJobStatus(jobName).getSpec().hasSource()) {
+      if (!hasSource) {
         printNotice("The engine's next checkpoint still saves the rows that it has written.");
       }
     }
-    waitForGoal(admin -> JobProgress.measureJobPause(admin.getJobStatus(jobName)), timeout);
+    waitForGoal(admin -> JobProgress.measureJobPause(poller.fetchStatus(admin)), timeout);
   }
 
   @Command(name = "resume", description = "Take rows from the source again.")

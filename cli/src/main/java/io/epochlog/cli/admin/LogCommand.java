@@ -65,7 +65,13 @@ public final class LogCommand extends ClientCommand {
               paramLabel = "N",
               defaultValue = "" + Long.MAX_VALUE,
               description = "Stop after this many rows.")
-          long rowLimit) {
+          long rowLimit,
+      @Option(
+              names = PositionFields.PREFIX_OPTION,
+              paramLabel = "TEXT",
+              defaultValue = PositionFields.DEFAULT_PREFIX,
+              description = PositionFields.PREFIX_DESCRIPTION)
+          String positionPrefix) {
     if (rowLimit < 1) {
       throw new CommandException("--limit must be at least 1, but is " + rowLimit);
     }
@@ -86,6 +92,7 @@ public final class LogCommand extends ClientCommand {
       IntToLongFunction firstEpochs =
           vnode -> epochText == null ? getDeliveredEpoch(job, vnode) + 1 : epochs.lowerEndpoint();
       Schema schema = Schemas.fromMessage(job.getSpec().getSchema());
+      PositionFields fields = PositionFields.create(positionPrefix, schema);
       KeyFilter key =
           keyTexts == null ? null : parseOption("--key", "", _ -> new KeyFilter(schema, keyTexts));
       remainingRowCount = rowLimit;
@@ -98,7 +105,7 @@ public final class LogCommand extends ClientCommand {
                     row ->
                         rows.getEpoch().value() < firstEpochs.applyAsLong(rows.getVnode(row))
                             || (key != null && !key.matchesRow(rows, row)));
-                return printBatch(rows, hasSequences);
+                return printBatch(rows, hasSequences, fields);
               });
       OptionalLong incompleteEpoch =
           new ReclamationCheck(admin, job, vnodes)
@@ -169,9 +176,9 @@ public final class LogCommand extends ClientCommand {
   }
 
   /** Returns false at the limit, or once standard output is closed, as by {@code head}. */
-  private boolean printBatch(RowBatch rows, boolean hasSequences) {
+  private boolean printBatch(RowBatch rows, boolean hasSequences, PositionFields fields) {
     int rowCount = (int) Math.min(rows.getRowCount(), remainingRowCount);
-    printText(RowJson.formatRows(rows, rowCount, hasSequences));
+    printText(RowJson.formatRows(rows, rowCount, hasSequences, fields));
     remainingRowCount -= rowCount;
     if (remainingRowCount > 0 && !System.out.checkError()) {
       return true;

@@ -12,19 +12,20 @@ final class RowJson {
   private RowJson() {}
 
   /** Returns a line for each of the first {@code rowCount} rows. */
-  static String formatRows(RowBatch rows, int rowCount, boolean hasSequences) {
+  static String formatRows(
+      RowBatch rows, int rowCount, boolean hasSequences, PositionFields fields) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json =
         JsonValues.FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
       for (int row = 0; row < rowCount; row++) {
         json.writeStartObject();
-        json.writeNumberProperty("_epoch", rows.getEpoch().value());
-        json.writeNumberProperty("_vnode", rows.getVnode(row));
+        json.writeNumberProperty(fields.epoch(), rows.getEpoch().value());
+        json.writeNumberProperty(fields.vnode(), rows.getVnode(row));
         if (hasSequences) {
-          json.writeNumberProperty("_seq", rows.getSequence(row));
+          json.writeNumberProperty(fields.sequence(), rows.getSequence(row));
         }
         json.writeStringProperty(
-            "_operation", rows.getOperation(row).name().toLowerCase(Locale.ROOT));
+            fields.operation(), rows.getOperation(row).name().toLowerCase(Locale.ROOT));
         for (int column = 0; column < rows.getSchema().getColumnCount(); column++) {
           json.writeName(rows.getSchema().getColumn(column).name());
           JsonValues.writeValue(json, rows.getColumn(column).getObject(row));

@@ -45,10 +45,12 @@ public final class SinkCommand extends AdminCommand {
               defaultValue = "1m",
               description = "Default: 1m.")
           Duration timeout) {
+    JobPoller poller = new JobPoller(jobName, sinkName);
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
+      poller.fetchStatus(admin);
       admin.updateSink(createUpdate(jobName, sinkName).setPaused(true).build());
     }
-    waitForGoal(admin -> JobProgress.measurePause(admin.getJobStatus(jobName), sinkName), timeout);
+    waitForGoal(admin -> JobProgress.measurePause(poller.fetchStatus(admin), sinkName), timeout);
   }
 
   @Command(name = "resume", description = "Continue delivery to a sink.")
@@ -65,7 +67,9 @@ public final class SinkCommand extends AdminCommand {
       @Parameters(paramLabel = "TOKEN") String token)
       throws InterruptedException {
     try (LogReader reader =
-        LogReader.open(createReaderConfig(jobName, sinkName).withPositions(List.of(token)))) {
+        LogReader.open(
+            createReaderConfig(jobName, sinkName)
+                .withPositions(List.of(ConsumeCommand.extractToken(token))))) {
       reader.commitBarrier(reader.getStart());
       printLine(
           "Committed epoch %d for sink %s.".formatted(reader.getStart().getEpoch(), sinkName));
@@ -206,19 +210,19 @@ public final class SinkCommand extends AdminCommand {
               defaultValue = DEFAULT_TIMEOUT,
               description = TIMEOUT_DESCRIPTION)
           Duration timeout) {
+    JobPoller poller = new JobPoller(jobName, sinkName);
     try (AdminClient admin = createAdminClient(AdminClient.DEFAULT_TIMEOUT)) {
       admin.rewindSink(
           RewindSinkRequest.newBuilder()
               .setJobName(jobName)
               .setSinkName(sinkName)
               .setRewindNumber(
-                  JobStatuses.selectSink(admin.getJobStatus(jobName), sinkName).getRewindCount()
-                      + 1)
+                  JobStatuses.selectSink(poller.fetchStatus(admin), sinkName).getRewindCount() + 1)
               .setAcceptGap(acceptGap)
               .setTrustTarget(trustTarget)
               .build());
     }
-    waitForGoal(admin -> JobProgress.measureRewind(admin.getJobStatus(jobName), sinkName), timeout);
+    waitForGoal(admin -> JobProgress.measureRewind(poller.fetchStatus(admin), sinkName), timeout);
   }
 
   @Command(
@@ -237,11 +241,13 @@ public final class SinkCommand extends AdminCommand {
               description = TIMEOUT_DESCRIPTION)
           Duration timeout) {
     MovedKeyCommands commands = createMovedKeyCommands(jobName, sinkName);
+    JobPoller poller = new JobPoller(jobName, sinkName);
+    queryCluster(poller::fetchStatus);
     long epoch = queryCluster(commands::acceptOrder);
     printNotice("Accepted the log's order through epoch " + epoch + ".");
     printNotice(
         pollGoal(
-            admin -> JobProgress.measureDelivery(admin.getJobStatus(jobName), sinkName, epoch),
+            admin -> JobProgress.measureDelivery(poller.fetchStatus(admin), sinkName, epoch),
             timeout));
     commands.printMovedKeys(this::printLine);
   }
@@ -354,12 +360,11 @@ public final class SinkCommand extends AdminCommand {
               defaultValue = DEFAULT_TIMEOUT,
               description = TIMEOUT_DESCRIPTION)
           Duration timeout) {
+    JobPoller poller = new JobPoller(jobName, sinkName);
     long targetEpoch =
-        epoch != null
-            ? epoch
-            : queryCluster(admin -> admin.getJobStatus(jobName)).getCommittedEpoch();
+        epoch != null ? epoch : queryCluster(poller::fetchStatus).getCommittedEpoch();
     waitForGoal(
-        admin -> JobProgress.measureDelivery(admin.getJobStatus(jobName), sinkName, targetEpoch),
+        admin -> JobProgress.measureDelivery(poller.fetchStatus(admin), sinkName, targetEpoch),
         timeout);
   }
 

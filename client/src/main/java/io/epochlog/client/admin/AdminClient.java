@@ -136,6 +136,24 @@ public final class AdminClient implements AutoCloseable {
         requestStatus(GetStatusRequest.newBuilder().setDetailedJobName(jobName).build()), jobName);
   }
 
+  /**
+   * Throws with {@link ErrorCode#NOT_FOUND} unless both statuses are of one job. A dropped job's
+   * name can be used again, and its log id cannot.
+   */
+  public static void checkSameJob(JobStatus earlier, JobStatus current) {
+    if (!current.getLogId().equals(earlier.getLogId())) {
+      throw new RpcException(
+          ErrorCode.NOT_FOUND,
+          "job %s was dropped during this command, and another job has its name"
+              .formatted(earlier.getName()));
+    }
+  }
+
+  /** Throws unless {@code job} still exists, and so has received all requests for its name. */
+  void checkJobExists(JobStatus job) {
+    checkSameJob(job, getJobStatus(job.getName()));
+  }
+
   /** Returns the retained checkpoints whose epoch is above {@code afterEpoch}, oldest first. */
   public List<CheckpointRecord> getHistory(String jobName, long afterEpoch) {
     List<CheckpointRecord> checkpoints = new ArrayList<>();
@@ -264,7 +282,7 @@ public final class AdminClient implements AutoCloseable {
    * returns true. A blob can be in several pages.
    */
   void visitBlobPages(
-      String jobName,
+      JobStatus job,
       VnodeRange vnodes,
       long afterEpoch,
       long throughEpoch,
@@ -275,10 +293,11 @@ public final class AdminClient implements AutoCloseable {
                   Request.newBuilder()
                       .setLocateRows(
                           LocateRowsRequest.newBuilder()
-                              .setJobName(jobName)
+                              .setJobName(job.getName())
                               .setVnodes(VnodeRanges.toMessage(vnodes))
                               .setAfterEpoch(epoch)))
               .getLocateRows();
+      checkJobExists(job);
       long lastEpoch = Math.min(page.getThroughEpoch(), throughEpoch);
       if (lastEpoch <= epoch || !visitor.visitPage(page.getBlobsList(), epoch, lastEpoch)) {
         return;
@@ -301,6 +320,7 @@ public final class AdminClient implements AutoCloseable {
       List<BlobLocation> page =
           sendRequest(Request.newBuilder().setLocateRows(request)).getLocateRows().getBlobsList();
       if (page.isEmpty()) {
+        checkJobExists(job);
         return blobsById;
       }
       page.forEach(blob -> blobsById.put(blob.getBlobId(), blob));

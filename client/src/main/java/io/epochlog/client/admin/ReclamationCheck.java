@@ -52,6 +52,7 @@ public final class ReclamationCheck {
         rowCounts.put(checkpoint.getEpoch(), checkpoint.getRowCount());
       }
     }
+    admin.checkJobExists(job);
     epochs.removeAll(findEmptyEpochs(rowCounts));
     removeIntactEpochs(epochs, vnodes, rowCounts);
     // A writer without rows has no index, which only the indexes of all other writers can show.
@@ -70,7 +71,8 @@ public final class ReclamationCheck {
   private RangeSet<Long> findReleasedEpochs(IntToLongFunction firstEpochs) {
     JobStatus current = admin.getDetailedJobStatus(job.getName());
     RangeSet<Long> epochs = TreeRangeSet.create();
-    if (!current.getLogId().equals(job.getLogId()) || current.getSinksCount() == 0) {
+    AdminClient.checkSameJob(job, current);
+    if (current.getSinksCount() == 0) {
       epochs.add(Range.atLeast(firstEpochs.applyAsLong(vnodes.start())));
       return epochs;
     }

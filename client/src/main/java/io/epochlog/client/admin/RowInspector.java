@@ -5,11 +5,14 @@ import io.epochlog.client.blob.FrameRange;
 import io.epochlog.client.blob.SegmentRuns;
 import io.epochlog.client.encryption.LogKeys;
 import io.epochlog.core.block.BlockDecoder;
+import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.frame.FrameType;
 import io.epochlog.core.frame.Frames;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnSelection;
@@ -109,7 +112,7 @@ public final class RowInspector {
   private void visitSegments(
       long firstEpoch, long lastEpoch, BiPredicate<EpochSegment, Map<Long, BlobLocation>> visitor) {
     admin.visitBlobPages(
-        job.getName(),
+        job,
         vnodes,
         firstEpoch - 1,
         Math.min(lastEpoch, job.getCommittedEpoch()),
@@ -165,10 +168,7 @@ public final class RowInspector {
                   index.getBlockOffsets(block),
                   index.getBlockLengths(block),
                   index.getBlockChecksums(block)))
-          .ifPresent(
-              frame ->
-                  decoder.decodeBlock(
-                      frame, 0, vnodes, ColumnSelection.selectAll(rows.getSchema()), rows));
+          .ifPresent(frame -> decodeBlock(segment, frame));
       rows.setEpoch(new Epoch(segment.epoch()));
       addFirstSequences(index.getCounts());
       if (!visitor.visitRows(rows, index.getAbsoluteSequences())) {
@@ -176,6 +176,29 @@ public final class RowInspector {
       }
     }
     return true;
+  }
+
+  /** Only the tag in a block's header binds it to its position in the log. */
+  private void decodeBlock(EpochSegment segment, ByteBuffer frame) {
+    BlockTag tag =
+        decoder
+            .decodeBlock(frame, 0, vnodes, ColumnSelection.selectAll(rows.getSchema()), rows)
+            .tag();
+    checkTag("block", tag, segment.blob(), segment.location());
+  }
+
+  private void checkTag(String frameName, BlockTag tag, BlobLocation blob, IndexLocation location) {
+    BlockTag expected =
+        createTag(job.getLogId(), blob.getGeneration(), location.getSegmentNumber());
+    if (!tag.equals(expected)) {
+      throw new CorruptDataException(
+          "the segment at offset %d of blob %d has an invalid %s: its tag is %s; expected %s"
+              .formatted(location.getOffset(), blob.getBlobId(), frameName, tag, expected));
+    }
+  }
+
+  private static BlockTag createTag(String logId, long generation, long segmentNumber) {
+    return new BlockTag(LogId.parse(logId), new Generation(generation), segmentNumber);
   }
 
   private void addFirstSequences(VnodeCounts counts) {
@@ -190,8 +213,14 @@ public final class RowInspector {
         .map(
             frame -> {
               try {
-                return SegmentIndex.parseFrom(
-                    Frames.readPayload(frame, 0, FrameType.SEGMENT_INDEX));
+                SegmentIndex index =
+                    SegmentIndex.parseFrom(Frames.readPayload(frame, 0, FrameType.SEGMENT_INDEX));
+                checkTag(
+                    "index",
+                    createTag(index.getLogId(), index.getGeneration(), index.getSegmentNumber()),
+                    blob,
+                    location);
+                return index;
               } catch (InvalidProtocolBufferException e) {
                 throw new CorruptDataException(
                     "blob %d has an invalid index at offset %d"

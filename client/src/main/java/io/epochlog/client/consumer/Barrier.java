@@ -2,6 +2,7 @@ package io.epochlog.client.consumer;
 
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.Collections;
+import java.util.stream.IntStream;
 
 /** The point at which a {@link LogReader} has passed whole epochs of all its vnodes. Immutable. */
 public final class Barrier {
@@ -11,6 +12,18 @@ public final class Barrier {
   Barrier(String sinkId, TruncationPoints points) {
     this.sinkId = sinkId;
     this.points = points;
+  }
+
+  /** Returns whether {@code text} has the syntax of {@link #getPosition}. */
+  public static boolean isPosition(String text) {
+    return Positions.isPosition(text);
+  }
+
+  /** Returns whether this barrier follows {@code other}, which has the same vnodes, in a vnode. */
+  boolean exceedsBarrier(Barrier other) {
+    return points.getVnodes().equals(other.points.getVnodes())
+        && IntStream.range(0, points.getEpochsCount())
+            .anyMatch(index -> points.getEpochs(index) > other.points.getEpochs(index));
   }
 
   /** Returns the last epoch whose rows have all been delivered. */

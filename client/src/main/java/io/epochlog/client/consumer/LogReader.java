@@ -11,6 +11,7 @@ import io.epochlog.client.stream.DecodeStep;
 import io.epochlog.client.stream.ReaderContext;
 import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.stream.SegmentSchedule;
+import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.runtime.EventLoop;
@@ -51,7 +52,8 @@ import org.slf4j.LoggerFactory;
  * methods are for one thread at a time.
  *
  * <p>A failed call throws {@link RpcException}. Its code is {@code FENCED} if the reader was
- * superseded, or if the consumer or the schema has changed.
+ * superseded, if the consumer or the schema has changed, or if the job has gained an encryption
+ * key.
  */
 public final class LogReader implements AutoCloseable {
   /** Receives rows and barriers on the thread that calls {@link #pollRows}. */
@@ -82,6 +84,12 @@ public final class LogReader implements AutoCloseable {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final Barrier start;
   private boolean closed;
+
+  /** The last barrier that the application has received. */
+  private volatile Barrier lastBarrier;
+
+  /** Why this reader cannot continue, although the coordinator has not fenced it. */
+  private volatile @Nullable String endReason;
 
   /** Confined to the loop. */
   private boolean wasPaused;
@@ -143,6 +151,7 @@ public final class LogReader implements AutoCloseable {
       changes.acquire();
     }
     start = found;
+    lastBarrier = found;
   }
 
   /**
@@ -226,11 +235,12 @@ public final class LogReader implements AutoCloseable {
     Stopwatch waiting = Stopwatch.createStarted();
     do {
       changes.drainPermits();
+      checkNotEnded();
       Work work = callOnLoop(this::takeWork).orElseThrow();
       DecodeStep step = work.step();
       Barrier barrier = step == null ? work.barrier() : runStep(step, handler);
       if (barrier != null) {
-        handler.handleBarrier(barrier);
+        deliverBarrier(barrier, handler);
       }
       if (barrier != null || step != null) {
         return true;
@@ -243,10 +253,18 @@ public final class LogReader implements AutoCloseable {
 
   /**
    * Records durably that the application no longer needs this reader's rows before {@code barrier}.
-   * An earlier barrier than the last committed one has no effect.
+   * An earlier barrier than the last committed one has no effect. A barrier that another reader has
+   * delivered, and this one has not reached, is committed and ends this reader with {@code FENCED}.
    */
   public void commitBarrier(Barrier barrier) {
     checkArgument(barrier.sinkId.equals(id.getSinkId()), "the barrier belongs to another consumer");
+    if (barrier.exceedsBarrier(lastBarrier)) {
+      // This precedes the request, which may take effect even if it times out.
+      endReason =
+          "it was given a barrier of epoch %d to commit, which it had not reached"
+              .formatted(barrier.getEpoch());
+      changes.release();
+    }
     sendRequest(session.createCommit(barrier));
   }
 
@@ -293,11 +311,46 @@ public final class LogReader implements AutoCloseable {
     } catch (SinkException e) {
       recordFailure(e);
       throw new RpcException(ErrorCode.FAILED_PRECONDITION, String.valueOf(e.getMessage()));
+    } catch (SinkTaskFailure e) {
+      recordFailure(e);
+      if (hasJobGainedKey()) {
+        endReason = "its job has gained an encryption key";
+        checkNotEnded();
+      }
+      throw e;
     } catch (RuntimeException | Error e) {
       recordFailure(e);
       throw e;
     }
     return callOnLoop(() -> session.finishStep(step)).orElse(null);
+  }
+
+  private void deliverBarrier(Barrier barrier, Handler handler) {
+    lastBarrier = barrier;
+    try {
+      handler.handleBarrier(barrier);
+    } catch (RuntimeException | Error e) {
+      recordFailure(e);
+      throw e;
+    }
+  }
+
+  /** The coordinator does not fence a consumer's readers at that change. */
+  private boolean hasJobGainedKey() {
+    return !opened.getJob().hasEncryption()
+        && sendRequest(createDescribeRequest(config))
+            .getDescribeConsumer()
+            .getJob()
+            .hasEncryption();
+  }
+
+  private void checkNotEnded() {
+    if (endReason != null) {
+      throw new RpcException(
+          ErrorCode.FENCED,
+          "this reader of consumer %s has ended, because %s; open a new one"
+              .formatted(config.consumerName(), endReason));
+    }
   }
 
   private void recordFailure(Throwable cause) {

@@ -2,13 +2,14 @@ package io.epochlog.client.consumer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.regex.Matcher;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /**
@@ -34,6 +35,13 @@ final class Positions {
     return text.toString();
   }
 
+  static boolean isPosition(String text) {
+    List<String> parts = Splitter.on('/').splitToList(text.strip());
+    return parts.size() > 1
+        && CharMatcher.whitespace().matchesNoneOf(parts.get(0))
+        && parts.stream().skip(1).allMatch(RUN_PATTERN.asMatchPredicate());
+  }
+
   /**
    * Returns the highest epoch that {@code positions} give each of {@code vnodes}, or -1 for none.
    */
@@ -41,18 +49,14 @@ final class Positions {
     long[] epochs = new long[vnodes.getSize()];
     Arrays.fill(epochs, -1);
     for (String position : positions) {
+      checkArgument(isPosition(position), "\"%s\" is not a reader's position", position);
       List<String> parts = Splitter.on('/').splitToList(position.strip());
-      List<Matcher> runs = parts.stream().skip(1).map(RUN_PATTERN::matcher).toList();
-      checkArgument(
-          !runs.isEmpty() && runs.stream().allMatch(Matcher::matches),
-          "\"%s\" is not a reader's position",
-          position);
       checkArgument(
           parts.get(0).equals(sinkId),
           "position %s belongs to another consumer; this one has the id %s",
           position,
           sinkId);
-      for (Matcher run : runs) {
+      for (MatchResult run : RUN_PATTERN.matcher(position).results().toList()) {
         int end = Math.min(Integer.parseInt(run.group(2)), vnodes.end());
         long epoch = Long.parseLong(run.group(3));
         for (int vnode = Math.max(Integer.parseInt(run.group(1)), vnodes.start());
