@@ -157,6 +157,11 @@ public final class KeyHistory {
         : order;
   }
 
+  /** Returns the change that the table shows, unless the history is empty. */
+  public @Nullable KeyChange findNewest() {
+    return changes.isEmpty() ? null : changes.getFirst();
+  }
+
   /** Returns whether the table shows the change of {@code vnode}. */
   public boolean isNewest(int vnode) {
     return changes.getFirst().vnode() == vnode;
