@@ -17,6 +17,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -27,6 +28,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AccessControlEntryFilter;
@@ -120,6 +122,19 @@ public final class KafkaTopic implements AutoCloseable {
   public <T> List<ConsumerRecord<T, T>> readRecords(
       int partitionIndex, Deserializer<T> deserializer)
       throws ExecutionException, InterruptedException {
+    return readRecords(partitionIndex, deserializer, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  /** Like {@link #readRecords(int, Deserializer)}, but ends at the first open transaction. */
+  public <T> List<ConsumerRecord<T, T>> readStableRecords(
+      int partitionIndex, Deserializer<T> deserializer)
+      throws ExecutionException, InterruptedException {
+    return readRecords(partitionIndex, deserializer, IsolationLevel.READ_COMMITTED);
+  }
+
+  private <T> List<ConsumerRecord<T, T>> readRecords(
+      int partitionIndex, Deserializer<T> deserializer, IsolationLevel endIsolation)
+      throws ExecutionException, InterruptedException {
     TopicPartition partition = new TopicPartition(name, partitionIndex);
     List<ConsumerRecord<T, T>> records = new ArrayList<>();
     try (KafkaConsumer<T, T> consumer = createConsumer(partition, deserializer)) {
@@ -127,7 +142,8 @@ public final class KafkaTopic implements AutoCloseable {
       // A commit returns before its markers are written, so the last stable offset may precede it.
       long end =
           admin
-              .listOffsets(Map.of(partition, OffsetSpec.latest()))
+              .listOffsets(
+                  Map.of(partition, OffsetSpec.latest()), new ListOffsetsOptions(endIsolation))
               .partitionResult(partition)
               .get()
               .offset();

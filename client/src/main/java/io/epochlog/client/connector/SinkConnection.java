@@ -3,6 +3,7 @@ package io.epochlog.client.connector;
 import io.epochlog.core.row.RowBatch;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * One reader's connection to a sink. Calls may block and never overlap, except {@link #abort}.
@@ -27,6 +28,13 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
   default Optional<ConnectionQuota> readConnectionQuota() throws SinkException {
     return Optional.empty();
   }
+
+  /**
+   * Called before {@link #claimVnodes}. A claim of many steps may pass {@code listener} a
+   * description of each, such as "reading topic a", on any thread. That restarts the claim's
+   * timeout, and the error of a timeout names the last step. A description must hold no secret.
+   */
+  default void setClaimListener(Consumer<String> listener) {}
 
   /**
    * Opens the connection and stores the claim's generation for each of its vnodes, with a write

@@ -56,6 +56,10 @@ final class SinkCaller {
   private volatile @Nullable SinkConnection connection;
   private volatile long callStartNanos;
   private volatile long batchBytes;
+
+  /** The step that the running claim has last reported, or an empty string. */
+  private volatile String claimStep = "";
+
   private final AtomicLong sinkNanos = new AtomicLong();
   private final AtomicLong slowestCallNanos = new AtomicLong();
   private volatile boolean closeStarted;
@@ -126,11 +130,12 @@ final class SinkCaller {
   }
 
   CompletableFuture<StoreState> claimVnodes() {
+    long startNanos = sinkTask.getLoop().getNanoTime();
     return runTask("claim", timeouts.getClaimTimeoutNanos(), this::openConnection)
         .whenComplete(
             (progress, failure) -> {
               if (failure == null) {
-                timeouts.recordClaimSuccess(getCallNanos());
+                timeouts.recordClaimSuccess(sinkTask.getLoop().getNanoTime() - startNanos);
               } else if (timeoutFailure != null) {
                 timeouts.recordClaimTimeout();
               }
@@ -384,7 +389,14 @@ final class SinkCaller {
     if (created instanceof CoordinatedConnection table) {
       table.setProgressListener(this::restartTimeout);
     }
+    created.setClaimListener(this::startClaimStep);
     return sink.claimVnodes(created);
+  }
+
+  /** The timeout of a claim measures inactivity. Called on any thread. */
+  private void startClaimStep(String step) {
+    claimStep = step;
+    callStartNanos = sinkTask.getLoop().getNanoTime();
   }
 
   /** Counts a step of the running call as a call of its own. Called on any thread. */
@@ -408,6 +420,7 @@ final class SinkCaller {
 
   private <T> CompletableFuture<T> runTask(String name, long taskTimeoutNanos, Callable<T> task) {
     callName = name;
+    claimStep = "";
     abortNanos = sinkTask.getLoop().getNanoTime();
     timeoutNanos = taskTimeoutNanos;
     errorDelayNanos = timeouts.getErrorDelayNanos();
@@ -442,8 +455,11 @@ final class SinkCaller {
 
   private SinkTaskFailure describeSlowCall() {
     return SinkTaskFailure.createRetrying(
-        "the sink has not answered a %s for %d s"
-            .formatted(callName, Duration.ofNanos(getCallNanos()).toSeconds()));
+        "the sink has not answered a %s for %d s%s"
+            .formatted(
+                callName,
+                Duration.ofNanos(getCallNanos()).toSeconds(),
+                claimStep.isEmpty() ? "" : ", while " + claimStep));
   }
 
   private long getCallNanos() {

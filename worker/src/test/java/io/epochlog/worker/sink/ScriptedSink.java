@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -42,6 +43,11 @@ final class ScriptedSink implements Sink {
   int lostCommitReplyCount;
   long rejectedEpoch = -1;
   Duration startDuration = Duration.ZERO;
+
+  /** The steps that each claim reports, and the time of each. */
+  int claimStepCount;
+
+  Duration claimStepDuration = Duration.ZERO;
   Duration writeDuration = Duration.ZERO;
   Duration commitDuration = Duration.ZERO;
 
@@ -135,6 +141,7 @@ final class ScriptedSink implements Sink {
     private long writtenSum;
     private long lastEpoch;
     private Runnable unblock = () -> {};
+    private Consumer<String> claimListener = _ -> {};
     private boolean aborted;
     private long limitBytes;
 
@@ -170,8 +177,20 @@ final class ScriptedSink implements Sink {
     }
 
     @Override
+    public void setClaimListener(Consumer<String> listener) {
+      claimListener = listener;
+    }
+
+    @Override
     public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
       claimCount++;
+      for (int index = 0; index < claimStepCount; index++) {
+        String step = "reading part " + index;
+        cluster.schedule(claimStepDuration.multipliedBy(index), () -> claimListener.accept(step));
+      }
+      if (claimStepCount > 0) {
+        cluster.delayCurrentTask(claimStepDuration.multipliedBy(claimStepCount));
+      }
       checkAvailable();
       return initial.stream()
           .map(item -> progress.computeIfAbsent(item.vnode(), v -> item))

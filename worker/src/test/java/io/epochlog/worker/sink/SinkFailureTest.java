@@ -41,6 +41,25 @@ class SinkFailureTest extends SinkTaskFixture {
   }
 
   @Test
+  void letsAClaimFinishWhoseStepsAdvance() {
+    sink.claimStepCount = 100;
+    sink.claimStepDuration = Duration.ofSeconds(1);
+    log.commitEpochs(1, 1);
+    startSinkTask();
+    assertDeliveredWithin(102);
+    assertThat(sink.claimCount).isOne();
+  }
+
+  @Test
+  void namesTheStepAtWhichAClaimHangs() {
+    sink.claimStepCount = 1;
+    sink.hanging = true;
+    startSinkTask();
+    runForSeconds(60);
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, "a claim for 3 s, while reading part 0");
+  }
+
+  @Test
   void letsSlowCommitsFinish() {
     sink.commitDuration = Duration.ofSeconds(12);
     startSinkTask();
