@@ -1,16 +1,28 @@
 package io.epochlog.connector.kafka.sink;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TargetHistory;
+import io.epochlog.core.id.SinkId;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
 
 /** Writes each row as one record, exactly once for {@code read_committed} consumers. */
-record KafkaSink(KafkaSinkOptions options) implements Sink {
+record KafkaSink(KafkaSinkOptions options, TransactionTimeout transactionTimeout) implements Sink {
   @Override
   public int getMaxConnections() {
     return options.maxConnections();
@@ -18,7 +30,8 @@ record KafkaSink(KafkaSinkOptions options) implements Sink {
 
   @Override
   public MemoryDemand getMemoryDemand() {
-    return new MemoryDemand(2L * SinkClients.BUFFER_BYTES, 2L * SinkClients.BUFFER_BYTES);
+    long byteCount = 2L * SinkClients.BUFFER_BYTES + RecordWriter.PAIRING_BYTES;
+    return new MemoryDemand(byteCount, byteCount);
   }
 
   @Override
@@ -35,7 +48,7 @@ record KafkaSink(KafkaSinkOptions options) implements Sink {
 
   @Override
   public SinkConnection createConnection(SinkClaim claim) {
-    return new KafkaSinkConnection(options, claim);
+    return new KafkaSinkConnection(options, claim, transactionTimeout);
   }
 
   @Override
@@ -53,6 +66,41 @@ record KafkaSink(KafkaSinkOptions options) implements Sink {
   @Override
   public Optional<String> getTableName() {
     return Optional.of(options.topic());
+  }
+
+  /** Without another sink of the same topic name, the history would decide nothing. */
+  @Override
+  public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
+    if (otherSinks.isEmpty()) {
+      return new TargetHistory(Set.of(), false);
+    }
+    Set<String> progressTopics = new HashSet<>(Set.of(options.progressTopic()));
+    otherSinks.forEach(
+        other -> progressTopics.add(KafkaSinkOptions.getProgressTopic(other, options.topic())));
+    try (SinkClients clients = new SinkClients(options)) {
+      return new TargetHistory(
+          clients.computeResult(() -> readCommittedSinkIds(clients, progressTopics)), false);
+    }
+  }
+
+  /** It includes open transactions, which may commit, and behind which a reader would wait. */
+  private Set<SinkId> readCommittedSinkIds(SinkClients clients, Set<String> progressTopics)
+      throws IOException, ExecutionException, InterruptedException {
+    SinkTopics topics = new SinkTopics(options, clients.createAdmin());
+    Optional<TopicDescription> target = topics.findTopic(options.topic());
+    Set<SinkId> sinkIds = new HashSet<>();
+    for (String name : progressTopics) {
+      if (target.isPresent() && topics.findTopic(name).isPresent()) {
+        KafkaConsumer<String, byte[]> consumer =
+            clients.createConsumer(IsolationLevel.READ_UNCOMMITTED);
+        TopicPartition partition = new TopicPartition(name, 0);
+        long endOffset = Collections.max(consumer.endOffsets(List.of(partition)).values());
+        sinkIds.addAll(
+            ProgressRecords.readRecords(clients, consumer, partition, endOffset)
+                .listCommittedSinkIds(target.get().topicId()));
+      }
+    }
+    return sinkIds;
   }
 
   @Override

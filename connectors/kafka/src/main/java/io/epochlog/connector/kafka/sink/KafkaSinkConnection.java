@@ -2,21 +2,25 @@ package io.epochlog.connector.kafka.sink;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
@@ -27,64 +31,92 @@ final class KafkaSinkConnection implements SinkConnection {
   private final String transactionalId;
   private final SinkClients clients;
   private final List<VnodeProgress> progress = new ArrayList<>();
+  private final TransactionTimeout transactionTimeout;
   private @Nullable Session session;
-  private boolean hasTransaction;
+
+  /** Runs while a transaction is open. */
+  private final Stopwatch transactionAge = Stopwatch.createUnstarted();
 
   private record Session(
       SinkTopics topics,
       Uuid targetId,
-      KafkaProducer<byte[], byte[]> producer,
+      Uuid progressTopicId,
+      TransactionTimeout.TimedProducer timedProducer,
       ProgressTopic progressTopic,
+      TargetPositions positions,
       RecordWriter writer) {}
 
-  KafkaSinkConnection(KafkaSinkOptions options, SinkClaim claim) {
+  KafkaSinkConnection(
+      KafkaSinkOptions options, SinkClaim claim, TransactionTimeout transactionTimeout) {
     this.options = options;
     this.claim = claim;
+    this.transactionTimeout = transactionTimeout;
     transactionalId = options.transactionalIdPrefix() + UUID.randomUUID();
     clients = new SinkClients(options);
   }
 
   @Override
+  public void setClaimListener(Consumer<String> listener) {
+    clients.setStepListener(listener);
+  }
+
+  @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
-    Session opened = clients.computeResult(this::openSession);
-    session = opened;
-    Map<Integer, VnodeProgress> stored = opened.progressTopic.getStoredProgress();
-    initial.forEach(entry -> progress.add(stored.getOrDefault(entry.vnode(), entry)));
+    session = clients.computeResult(() -> openSession(initial));
     if (progress.stream().noneMatch(VnodeProgress::isMissing)) {
-      commitTransaction();
+      clients.reportStep("committing its progress");
+      clients.runCall(this::commitTransaction);
     }
+    clients.setStepListener(_ -> {});
     return List.copyOf(progress);
   }
 
-  private Session openSession()
+  /** The steps that fail in most outages come first, so that they leave no claim record. */
+  private Session openSession(List<VnodeProgress> initial)
       throws IOException, ExecutionException, InterruptedException, SinkException {
+    clients.reportStep("describing topic " + options.topic());
     SinkTopics topics = new SinkTopics(options, clients.createAdmin());
     topics.checkTopics();
-    topics.createProgressTopic();
     TopicDescription target = topics.describeTarget();
+    clients.reportStep("opening progress topic " + options.progressTopic());
+    Uuid progressTopicId = topics.openProgressTopic();
+    clients.reportStep("asking the leader of each partition of topic " + options.topic());
+    TargetPositions positions = new TargetPositions(topics, clients);
+    clients.reportStep("registering its schemas at schema_registry.url");
+    RecordWriter.Encoders encoders = RecordWriter.Encoders.createEncoders(options);
+
+    TransactionTimeout.TimedProducer timed =
+        transactionTimeout.startProducer(clients, transactionalId);
     ClaimRecord record =
         new ClaimRecord(
             claim.sinkId(), claim.generation().value(), claim.vnodes(), transactionalId);
-    KafkaProducer<byte[], byte[]> producer = clients.createProducer(record.transactionalId());
     ProgressTopic progressTopic =
-        new ProgressTopic(options, clients, record, producer, target.topicId());
-    progressTopic.claimVnodes(
-        topics, claim.predecessors().stream().map(PredecessorSink::sinkId).toList());
-    int partitionCount = target.partitions().size();
-    if (options.mode() == KafkaSinkOptions.Mode.UPSERT) {
-      partitionCount = progressTopic.fixPartitionCount(partitionCount);
-    }
+        new ProgressTopic(options, clients, record, timed.producer(), target.topicId());
+    List<SinkId> predecessorIds =
+        claim.predecessors().stream().map(PredecessorSink::sinkId).toList();
+    ProgressRecords stored =
+        progressTopic.claimVnodes(new ProducerFencing(topics, clients), predecessorIds);
+    positions.addStoredPositions(
+        Stream.concat(Stream.of(claim.sinkId()), predecessorIds.stream().filter(claim::hasReplaced))
+            .flatMap(sinkId -> stored.streamPositions(target.topicId(), sinkId))
+            .toList());
+    int partitionCount = progressTopic.fixPartitionCount(stored, target.partitions().size());
+    Map<Integer, VnodeProgress> storedProgress =
+        stored.getProgress(target.topicId(), claim.sinkId());
+    initial.forEach(entry -> progress.add(storedProgress.getOrDefault(entry.vnode(), entry)));
     return new Session(
         topics,
         target.topicId(),
-        producer,
+        progressTopicId,
+        timed,
         progressTopic,
-        new RecordWriter(options, producer, partitionCount));
+        positions,
+        new RecordWriter(options.topic(), encoders, timed.producer(), partitionCount));
   }
 
   @Override
   public void writeRows(RowBatch rows) throws SinkException {
-    clients.runCall(() -> beginTransaction().writer.writeRows(rows));
+    runInTransaction(() -> beginTransaction().writer.writeRows(rows));
   }
 
   @Override
@@ -101,7 +133,8 @@ final class KafkaSinkConnection implements SinkConnection {
       }
     }
     if (!updates.isEmpty()) {
-      commitTransaction();
+      runInTransaction(this::commitTransaction);
+      transactionTimeout.recordCommit();
     }
   }
 
@@ -109,7 +142,7 @@ final class KafkaSinkConnection implements SinkConnection {
   public List<VnodeProgress> readClaimedProgress() throws SinkException {
     clients.runCall(
         () -> {
-          checkTargetId();
+          checkTarget();
           if (!requireNonNull(session).progressTopic.hasLastProgress()) {
             throw new IOException(
                 "progress topic %s does not return the last commit"
@@ -131,36 +164,86 @@ final class KafkaSinkConnection implements SinkConnection {
 
   @Override
   public void close() {
-    clients.close();
+    var _ = recordExpiry();
+    try (clients) {
+      if (session != null) {
+        session.writer.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  private Session beginTransaction() {
+  private void runInTransaction(SinkClients.ClientCall call) throws SinkException {
+    try {
+      clients.runCall(call);
+    } catch (SinkException e) {
+      if (e.getKind() == SinkException.Kind.REJECTED || !recordExpiry()) {
+        throw e;
+      }
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          ("a transaction has exceeded its transaction.timeout.ms of %d; it is repeated with twice"
+                  + " that timeout, up to the brokers' transaction.max.timeout.ms; beyond that, raise"
+                  + " their limit, the sink's rows_per_second or its quota: %s")
+              .formatted(
+                  requireNonNull(session).timedProducer.timeout().toMillis(), e.getMessage()),
+          e);
+    }
+  }
+
+  /** Returns whether the open transaction has exceeded its timeout. */
+  private boolean recordExpiry() {
+    if (session == null
+        || transactionAge.elapsed().compareTo(session.timedProducer.timeout()) < 0) {
+      return false;
+    }
+    transactionTimeout.recordExpiry(session.timedProducer.timeout());
+    return true;
+  }
+
+  private Session beginTransaction()
+      throws IOException, ExecutionException, InterruptedException, SinkException {
     Session opened = requireNonNull(session);
-    if (!hasTransaction) {
-      opened.producer.beginTransaction();
-      hasTransaction = true;
+    if (!transactionAge.isRunning()) {
+      checkTarget();
+      opened.timedProducer.producer().beginTransaction();
+      transactionAge.start();
     }
     return opened;
   }
 
-  private void commitTransaction() throws SinkException {
-    clients.runCall(
-        () -> {
-          Session opened = beginTransaction();
-          // Other claims wait while the progress record is uncommitted, so it follows the rows.
-          opened.writer.flushRecords();
-          checkTargetId();
-          opened.progressTopic.commitProgress(progress);
-          hasTransaction = false;
-          opened.topics.waitForMarkers(List.of(transactionalId));
-        });
+  private void commitTransaction()
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    Session opened = beginTransaction();
+    // Other claims wait while the progress record is uncommitted, so it follows the rows.
+    opened.progressTopic.writeProgress(
+        progress, opened.positions.addTransaction(opened.writer.flushRecords()));
+    checkTopicIds();
+    opened.timedProducer.producer().commitTransaction();
+    transactionAge.reset();
+    requireMarkers();
   }
 
-  private void checkTargetId()
+  private void checkTarget()
       throws IOException, ExecutionException, InterruptedException, SinkException {
-    Session opened = requireNonNull(session);
-    if (!opened.topics.describeTarget().topicId().equals(opened.targetId)) {
-      throw new IOException("the topic was deleted and created again");
+    checkTopicIds();
+    if (requireNonNull(session).positions.checkCommittedRecords()) {
+      // A new leader may have the last records without their marker.
+      requireMarkers();
     }
+  }
+
+  private void requireMarkers() throws ExecutionException, InterruptedException, SinkException {
+    new ProducerFencing(requireNonNull(session).topics, clients)
+        .waitForMarkers(List.of(transactionalId))
+        .requireNone();
+  }
+
+  /** A new progress topic lacks this connection's claim record, so no successor would fence it. */
+  private void checkTopicIds() throws IOException, ExecutionException, InterruptedException {
+    Session opened = requireNonNull(session);
+    opened.topics.checkTopicId(options.topic(), opened.targetId);
+    opened.topics.checkTopicId(options.progressTopic(), opened.progressTopicId);
   }
 }

@@ -18,7 +18,7 @@ public final class KafkaSinkFactory implements SinkFactory {
 
   @Override
   public Sink createSink(ConnectorOptions options, Schema schema) {
-    return new KafkaSink(KafkaSinkOptions.parseOptions(options, schema));
+    return new KafkaSink(KafkaSinkOptions.parseOptions(options, schema), new TransactionTimeout());
   }
 
   @Override

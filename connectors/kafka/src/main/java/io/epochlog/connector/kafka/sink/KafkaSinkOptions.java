@@ -46,9 +46,7 @@ record KafkaSinkOptions(
           "type", FeatureLevel.V0_4.describeRequirement("a kafka sink"));
     }
     String topic = checkTopicName("topic", options.getString("topic"));
-    String progressTopic =
-        checkTopicName(
-            "progress_topic", options.getString("progress_topic", topic + "-epochlog-progress"));
+    String progressTopic = checkTopicName("progress_topic", getProgressTopic(options, topic));
     if (progressTopic.equals(topic)) {
       throw new InvalidOptionException("progress_topic", "must differ from topic");
     }
@@ -77,6 +75,10 @@ record KafkaSinkOptions(
         (int) options.getLong("max_connections", 4, 1, 1024),
         timeout,
         schema);
+  }
+
+  static String getProgressTopic(ConnectorOptions options, String topic) {
+    return options.getString("progress_topic", topic + "-epochlog-progress");
   }
 
   static List<HostAndPort> parseServers(ClientSettings client) {

@@ -1,32 +1,23 @@
 package io.epochlog.connector.kafka.sink;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -40,18 +31,12 @@ import org.jspecify.annotations.Nullable;
  * earlier one before it reads the progress.
  */
 final class ProgressTopic {
-  private static final int VNODE_BYTES = Integer.BYTES + 2 * Long.BYTES;
-
-  private final KafkaSinkOptions options;
   private final SinkClients clients;
   private final ClaimRecord claim;
   private final KafkaProducer<byte[], byte[]> producer;
   private final KafkaConsumer<String, byte[]> uncommittedConsumer;
   private final TopicPartition partition;
-  private final String progressPrefix;
-  private final String partitionCountPrefix;
-  private final Map<String, byte[]> committedValuesByKey = new LinkedHashMap<>();
-  private final List<ClaimRecord> supersededClaims = new ArrayList<>();
+  private final Uuid targetId;
   private long lastOffset;
   private byte[] lastValue = {};
 
@@ -62,27 +47,23 @@ final class ProgressTopic {
       KafkaProducer<byte[], byte[]> producer,
       Uuid targetId)
       throws IOException {
-    this.options = options;
     this.clients = clients;
     this.claim = claim;
     this.producer = producer;
+    this.targetId = targetId;
     uncommittedConsumer = clients.createConsumer(IsolationLevel.READ_UNCOMMITTED);
     partition = new TopicPartition(options.progressTopic(), 0);
-    // A topic that is created again has another id, and so no progress.
-    progressPrefix = "progress/%s/%s/".formatted(targetId, claim.sinkId());
-    partitionCountPrefix = "partitions/%s/".formatted(targetId);
   }
 
   /** Fences the earlier writers of the vnodes, and then reads what they have committed. */
-  void claimVnodes(SinkTopics topics, List<SinkId> predecessorIds)
+  ProgressRecords claimVnodes(ProducerFencing fencing, List<SinkId> predecessorIds)
       throws IOException, ExecutionException, InterruptedException, SinkException {
-    producer.initTransactions();
-    producer.beginTransaction();
     long offset = commitRecord(claim.formatKey(), new byte[0]);
     List<ClaimRecord> claims =
-        readValues(uncommittedConsumer, offset).keySet().stream()
-            .filter(key -> key.startsWith(ClaimRecord.KEY_PREFIX) && !key.equals(claim.formatKey()))
-            .map(ClaimRecord::parseKey)
+        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, offset)
+            .listClaims()
+            .stream()
+            .filter(other -> !other.equals(claim))
             .toList();
     List<String> fencedIds = new ArrayList<>();
     for (ClaimRecord other : claims) {
@@ -95,85 +76,82 @@ final class ProgressTopic {
       if (other.overlapsClaim(claim) || predecessorIds.contains(other.sinkId())) {
         fencedIds.add(other.transactionalId());
       }
-      if (other.isSuperseded(claim, claims)) {
-        supersededClaims.add(other);
-      }
     }
-    topics.admin().fenceProducers(fencedIds).all().get();
-    topics.waitForMarkers(fencedIds);
-    readCommittedValues();
-  }
-
-  /** Returns the progress of each claimed vnode that has any. */
-  Map<Integer, VnodeProgress> getStoredProgress() {
-    Map<Integer, VnodeProgress> progress = new HashMap<>();
-    committedValuesByKey.forEach(
-        (key, value) -> {
-          ByteBuffer buffer = ByteBuffer.wrap(value);
-          while (key.startsWith(progressPrefix) && buffer.hasRemaining()) {
-            int vnode = buffer.getInt();
-            progress.put(
-                vnode, new VnodeProgress(vnode, new Epoch(buffer.getLong()), buffer.getLong()));
-          }
-        });
-    return Maps.filterKeys(progress, claim.vnodes()::contains);
+    fencing.fenceProducers(fencedIds);
+    ProducerFencing.MissingMarkers missing = fencing.waitForMarkers(fencedIds);
+    // A claim that fails later must not add to the work of the next one.
+    deleteClaims(
+        claims.stream()
+            .filter(other -> other.isSuperseded(claim, claims))
+            .filter(other -> !missing.partitionsById().containsKey(other.transactionalId()))
+            .toList());
+    missing.requireNone();
+    return readCommittedRecords();
   }
 
   /** Returns the first partition count that any connection has recorded for the target. */
-  int fixPartitionCount(int currentCount)
+  int fixPartitionCount(ProgressRecords stored, int currentCount)
       throws IOException, ExecutionException, InterruptedException {
-    if (findPartitionCount().isEmpty()) {
-      producer.beginTransaction();
-      commitRecord(partitionCountPrefix + claim.transactionalId(), Ints.toByteArray(currentCount));
-      readCommittedValues();
+    ProgressRecords records = stored;
+    if (records.findPartitionCount(targetId).isEmpty()) {
+      commitRecord(
+          ProgressRecords.formatPartitionCountPrefix(targetId) + claim.transactionalId(),
+          Ints.toByteArray(currentCount));
+      records = readCommittedRecords();
     }
-    return findPartitionCount()
+    return records
+        .findPartitionCount(targetId)
         .orElseThrow(() -> new IOException("the progress topic has lost a record"));
   }
 
-  /** Adds the progress of all claimed vnodes to the open transaction, and commits it. */
-  void commitProgress(List<VnodeProgress> progress)
+  /** Adds the progress of all claimed vnodes to the open transaction, and waits for the broker. */
+  void writeProgress(List<VnodeProgress> progress, Map<Integer, TargetPosition> positions)
       throws ExecutionException, InterruptedException {
-    for (ClaimRecord superseded : supersededClaims) {
-      var _ = sendRecord(superseded.formatKey(), null);
-    }
-    supersededClaims.clear();
-    ByteBuffer value = ByteBuffer.allocate(VNODE_BYTES * progress.size());
-    progress.forEach(
-        entry ->
-            value
-                .putInt(entry.vnode())
-                .putLong(entry.epoch().value())
-                .putLong(entry.nextSequence()));
-    lastValue = value.array();
-    lastOffset =
-        commitRecord(
-            progressPrefix + claim.vnodes().start() + "/" + claim.vnodes().end(), lastValue);
+    String suffix =
+        "%s/%s/%s".formatted(claim.sinkId(), claim.vnodes().start(), claim.vnodes().end());
+    var _ =
+        sendRecord(
+            ProgressRecords.formatPositionsPrefix(targetId) + suffix,
+            TargetPosition.encodePositions(positions));
+    lastValue = ProgressRecords.encodeProgress(progress);
+    Future<RecordMetadata> metadata =
+        sendRecord(ProgressRecords.formatProgressPrefix(targetId) + suffix, lastValue);
+    producer.flush();
+    lastOffset = metadata.get().offset();
   }
 
-  /** Returns whether the topic still has the record of the last {@link #commitProgress}. */
+  /** Returns whether the topic still has the progress of the last {@link #writeProgress}. */
   boolean hasLastProgress() {
     if (fetchEndOffset() <= lastOffset) {
       return false;
     }
     uncommittedConsumer.seek(partition, lastOffset);
-    return uncommittedConsumer.poll(options.timeout()).records(partition).stream()
+    return uncommittedConsumer.poll(clients.getTimeout()).records(partition).stream()
         .limit(1)
         .anyMatch(record -> Arrays.equals(record.value(), lastValue));
   }
 
-  private Optional<Integer> findPartitionCount() {
-    return committedValuesByKey.entrySet().stream()
-        .filter(entry -> entry.getKey().startsWith(partitionCountPrefix))
-        .findFirst()
-        .map(entry -> Ints.fromByteArray(entry.getValue()));
+  private void deleteClaims(List<ClaimRecord> claims) {
+    if (!claims.isEmpty()) {
+      beginTransaction();
+      for (ClaimRecord superseded : claims) {
+        var _ = sendRecord(superseded.formatKey(), null);
+      }
+      producer.commitTransaction();
+    }
   }
 
   private long commitRecord(String key, byte[] value)
       throws ExecutionException, InterruptedException {
+    beginTransaction();
     Future<RecordMetadata> metadata = sendRecord(key, value);
     producer.commitTransaction();
     return metadata.get().offset();
+  }
+
+  private void beginTransaction() {
+    clients.reportStep("writing to progress topic " + partition.topic());
+    producer.beginTransaction();
   }
 
   private Future<RecordMetadata> sendRecord(String key, byte @Nullable [] value) {
@@ -182,44 +160,14 @@ final class ProgressTopic {
   }
 
   /** A commit returns before its markers are written, so the last stable offset may precede it. */
-  private void readCommittedValues() throws IOException {
+  private ProgressRecords readCommittedRecords() throws IOException {
     try (KafkaConsumer<String, byte[]> consumer =
         clients.createConsumer(IsolationLevel.READ_COMMITTED)) {
-      committedValuesByKey.clear();
-      committedValuesByKey.putAll(readValues(consumer, fetchEndOffset()));
+      return ProgressRecords.readRecords(clients, consumer, partition, fetchEndOffset());
     }
   }
 
   private long fetchEndOffset() {
     return Collections.max(uncommittedConsumer.endOffsets(List.of(partition)).values());
-  }
-
-  /**
-   * Returns each key's last value in offset order. It includes fetched records after {@code
-   * endOffset}, because compaction may have removed the ones that they replace.
-   */
-  private Map<String, byte[]> readValues(KafkaConsumer<String, byte[]> consumer, long endOffset) {
-    consumer.assign(List.of(partition));
-    consumer.seekToBeginning(List.of(partition));
-    Map<String, byte[]> valuesByKey = new LinkedHashMap<>();
-    long lastAdvanceNanos = System.nanoTime();
-    for (long position = consumer.position(partition);
-        position < endOffset;
-        position = consumer.position(partition)) {
-      for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofMillis(100))) {
-        valuesByKey.remove(record.key());
-        if (record.value() != null) {
-          valuesByKey.put(record.key(), record.value());
-        }
-      }
-      if (consumer.position(partition) > position) {
-        lastAdvanceNanos = System.nanoTime();
-      } else if (System.nanoTime() - lastAdvanceNanos > options.timeout().toNanos()) {
-        throw new KafkaException(
-            "progress topic %s is unavailable, or has an open transaction at offset %d"
-                .formatted(partition.topic(), position));
-      }
-    }
-    return valuesByKey;
   }
 }

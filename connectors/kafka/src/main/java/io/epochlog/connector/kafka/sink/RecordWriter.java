@@ -1,90 +1,124 @@
 package io.epochlog.connector.kafka.sink;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.UpdateBeforeFilter;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Sends rows as records of the open transaction, whose commit fails if a send has failed. */
-final class RecordWriter {
+final class RecordWriter implements Closeable {
+  static final int PAIRING_BYTES = 1 << 20;
+
+  /** The encoders of a record's parts. Creating them registers their schemas. */
+  record Encoders(@Nullable RowEncoder key, RowEncoder value) {
+    static Encoders createEncoders(KafkaSinkOptions options)
+        throws IOException, InterruptedException {
+      Schema schema = options.schema();
+      return new Encoders(
+          schema.key().isEmpty()
+              ? null
+              : createEncoder(options, schema.getKeyIndexes(), /* isKey= */ true),
+          createEncoder(
+              options, IntStream.range(0, schema.getColumnCount()).toArray(), /* isKey= */ false));
+    }
+  }
+
   private final String topic;
   private final KafkaProducer<byte[], byte[]> producer;
   private final int partitionCount;
-  private final @Nullable RowEncoder keyEncoder;
-  private final RowEncoder valueEncoder;
+  private final Encoders encoders;
+  private final UpdateBeforeFilter<KeyedRecord> updateFilter;
+  private final Callback offsetRecorder = this::recordOffset;
 
-  /** The key of a vnode's last row if that is an update-before, which the next row may replace. */
-  private final Map<Integer, byte[]> retractedKeysByVnode = new HashMap<>();
+  /** By partition, the offset after the transaction's last acknowledged record, or 0. */
+  private final AtomicLongArray endOffsets;
 
-  RecordWriter(KafkaSinkOptions options, KafkaProducer<byte[], byte[]> producer, int partitionCount)
-      throws IOException, InterruptedException {
+  RecordWriter(
+      String topic, Encoders encoders, KafkaProducer<byte[], byte[]> producer, int partitionCount) {
+    this.topic = topic;
+    this.encoders = encoders;
     this.producer = producer;
     this.partitionCount = partitionCount;
-    topic = options.topic();
-    Schema schema = options.schema();
-    keyEncoder =
-        schema.key().isEmpty()
-            ? null
-            : createEncoder(options, schema.getKeyIndexes(), /* isKey= */ true);
-    valueEncoder =
-        createEncoder(
-            options, IntStream.range(0, schema.getColumnCount()).toArray(), /* isKey= */ false);
+    endOffsets = new AtomicLongArray(partitionCount);
+    updateFilter =
+        new UpdateBeforeFilter<>(KeyedRecord.CODEC, PAIRING_BYTES, this::sendKeyedRecord);
   }
 
   void writeRows(RowBatch rows) throws IOException, SinkException {
+    RowEncoder keyEncoder = encoders.key();
     for (int row = 0; row < rows.getRowCount(); row++) {
+      boolean isRetraction = Operation.isRetraction(rows.getOperationCodes()[row]);
       if (keyEncoder != null) {
-        writeKeyedRow(rows, row, keyEncoder.encodeRow(rows, row));
-      } else if (Operation.isRetraction(rows.getOperationCodes()[row])) {
+        updateFilter.addRow(
+            new KeyedRecord(
+                rows.getOperation(row),
+                UnsafeByteOperations.unsafeWrap(keyEncoder.encodeRow(rows, row)),
+                isRetraction
+                    ? ByteString.EMPTY
+                    : UnsafeByteOperations.unsafeWrap(encoders.value().encodeRow(rows, row))));
+      } else if (isRetraction) {
         throw new SinkException(
             SinkException.Kind.REJECTED,
             "an update or a delete needs a record key; replace the sink with one whose query selects the log's key",
             null);
       } else {
-        var _ =
-            producer.send(
-                new ProducerRecord<>(
-                    topic,
-                    rows.getVnode(row) % partitionCount,
-                    null,
-                    valueEncoder.encodeRow(rows, row)));
+        sendRecord(
+            rows.getVnode(row) % partitionCount, null, encoders.value().encodeRow(rows, row));
       }
     }
   }
 
-  void flushRecords() {
-    retractedKeysByVnode.values().forEach(key -> sendRecord(key, null));
-    retractedKeysByVnode.clear();
+  /** Sends the rest of the transaction, and returns its end offset in each written partition. */
+  Map<Integer, Long> flushRecords() throws IOException {
+    updateFilter.flushRows();
     producer.flush();
+    Map<Integer, Long> offsetsByPartition = new HashMap<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      long endOffset = endOffsets.getAndSet(partition, 0);
+      if (endOffset > 0) {
+        offsetsByPartition.put(partition, endOffset);
+      }
+    }
+    return offsetsByPartition;
   }
 
-  private void writeKeyedRow(RowBatch rows, int row, byte[] key) throws IOException {
-    byte[] retractedKey = retractedKeysByVnode.remove(rows.getVnode(row));
-    if (retractedKey != null && !Arrays.equals(retractedKey, key)) {
-      sendRecord(retractedKey, null);
-    }
-    switch (rows.getOperation(row)) {
-      case UPDATE_BEFORE -> retractedKeysByVnode.put(rows.getVnode(row), key);
-      case DELETE -> sendRecord(key, null);
-      case INSERT, UPDATE_AFTER -> sendRecord(key, valueEncoder.encodeRow(rows, row));
-    }
+  @Override
+  public void close() throws IOException {
+    updateFilter.close();
   }
 
   /** Uses the function of Kafka's default partitioner. */
-  private void sendRecord(byte[] key, byte @Nullable [] value) {
-    var _ =
-        producer.send(
-            new ProducerRecord<>(
-                topic, Utils.toPositive(Utils.murmur2(key)) % partitionCount, key, value));
+  private void sendKeyedRecord(KeyedRecord record) {
+    byte[] key = record.key().toByteArray();
+    sendRecord(
+        Utils.toPositive(Utils.murmur2(key)) % partitionCount,
+        key,
+        Operation.isRetraction(record.operation().getCode()) ? null : record.value().toByteArray());
+  }
+
+  private void sendRecord(int partition, byte @Nullable [] key, byte @Nullable [] value) {
+    var _ = producer.send(new ProducerRecord<>(topic, partition, key, value), offsetRecorder);
+  }
+
+  private void recordOffset(RecordMetadata metadata, @Nullable Exception failure) {
+    if (failure == null) {
+      endOffsets.accumulateAndGet(metadata.partition(), metadata.offset() + 1, Math::max);
+    }
   }
 
   private static RowEncoder createEncoder(

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.sink;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.kafka.common.KafkaErrors;
 import java.io.IOException;
@@ -9,13 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -35,6 +39,7 @@ final class SinkClients implements AutoCloseable {
   private final List<Runnable> abortActions = new CopyOnWriteArrayList<>();
   private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
   private volatile boolean isAborted;
+  private volatile Consumer<String> stepListener = _ -> {};
 
   /** Uses the clients, and returns a result. */
   interface ClientQuery<T> {
@@ -50,15 +55,40 @@ final class SinkClients implements AutoCloseable {
     this.options = options;
   }
 
+  Duration getTimeout() {
+    return options.timeout();
+  }
+
+  void setStepListener(Consumer<String> listener) {
+    stepListener = listener;
+  }
+
+  /** See {@link SinkConnection#setClaimListener}. */
+  void reportStep(String step) {
+    stepListener.accept("%s (Kafka at %s)".formatted(step, options.client().servers()));
+  }
+
+  int getConfiguredTransactionTimeoutMillis() throws IOException {
+    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+    return (Integer)
+        ConfigDef.parseType(
+            name,
+            loadProperties()
+                .getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name)),
+            ConfigDef.Type.INT);
+  }
+
   Admin createAdmin() throws IOException {
     Admin admin = Admin.create(loadProperties());
     registerClient(() -> admin.close(Duration.ZERO), () -> admin.close(Duration.ZERO));
     return admin;
   }
 
-  KafkaProducer<byte[], byte[]> createProducer(String transactionalId) throws IOException {
+  KafkaProducer<byte[], byte[]> createProducer(String transactionalId, int transactionTimeoutMillis)
+      throws IOException {
     Map<String, Object> properties = loadProperties();
     properties.put("transactional.id", transactionalId);
+    properties.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
     properties.put("acks", "all");
     properties.put("enable.idempotence", true);
     properties.putIfAbsent("max.block.ms", options.timeout().toMillis());

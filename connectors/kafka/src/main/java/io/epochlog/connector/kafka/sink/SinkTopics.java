@@ -2,12 +2,11 @@ package io.epochlog.connector.kafka.sink;
 
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.SinkException;
+import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
@@ -15,6 +14,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -32,16 +32,39 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
                     null));
   }
 
-  boolean isTargetUnwritten() throws ExecutionException, InterruptedException, SinkException {
-    Map<TopicPartition, OffsetSpec> request = new HashMap<>();
-    describeTarget()
-        .partitions()
+  List<TopicPartition> listTargetPartitions()
+      throws ExecutionException, InterruptedException, SinkException {
+    return describeTarget().partitions().stream()
+        .map(info -> new TopicPartition(options.topic(), info.partition()))
+        .toList();
+  }
+
+  /** Returns by partition the target's high watermark and its leader's present epoch. */
+  Map<Integer, TargetPosition> fetchTargetEnds()
+      throws ExecutionException, InterruptedException, SinkException {
+    Map<Integer, TargetPosition> ends = new HashMap<>();
+    admin
+        .listOffsets(Maps.toMap(listTargetPartitions(), _ -> OffsetSpec.latest()))
+        .all()
+        .get()
         .forEach(
-            info ->
-                request.put(
-                    new TopicPartition(options.topic(), info.partition()), OffsetSpec.latest()));
-    return admin.listOffsets(request).all().get().values().stream()
-        .allMatch(end -> end.offset() == 0);
+            (partition, end) ->
+                ends.put(
+                    partition.partition(),
+                    new TargetPosition(end.leaderEpoch().orElse(-1), end.offset())));
+    return ends;
+  }
+
+  boolean isTargetUnwritten() throws ExecutionException, InterruptedException, SinkException {
+    return fetchTargetEnds().values().stream().allMatch(end -> end.offset() == 0);
+  }
+
+  /** Fails if the topic {@code name} no longer has {@code expectedId}. */
+  void checkTopicId(String name, Uuid expectedId)
+      throws IOException, ExecutionException, InterruptedException {
+    if (!findTopic(name).map(TopicDescription::topicId).equals(Optional.of(expectedId))) {
+      throw new IOException("topic %s was deleted, or deleted and created again".formatted(name));
+    }
   }
 
   /** Refuses a missing target, and a progress topic whose retention would delete the progress. */
@@ -64,11 +87,27 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
     }
   }
 
-  /** Small segments bound the uncompacted records, which each claim reads. */
-  void createProgressTopic() throws ExecutionException, InterruptedException, SinkException {
-    if (findTopic(options.progressTopic()).isPresent()) {
-      return;
+  /** Creates the progress topic if necessary, and returns its id. */
+  Uuid openProgressTopic()
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    Optional<TopicDescription> topic = findTopic(options.progressTopic());
+    if (topic.isEmpty()) {
+      createProgressTopic();
     }
+    // A broker learns of a new topic some time after the controller.
+    long startNanos = System.nanoTime();
+    while (topic.isEmpty() && System.nanoTime() - startNanos < options.timeout().toNanos()) {
+      Thread.sleep(20);
+      topic = findTopic(options.progressTopic());
+    }
+    return topic
+        .orElseThrow(() -> new IOException("the brokers do not list the new progress topic"))
+        .topicId();
+  }
+
+  /** Small segments bound the uncompacted records, which each claim reads. */
+  private void createProgressTopic()
+      throws ExecutionException, InterruptedException, SinkException {
     short replicaCount = (short) describeTarget().partitions().getFirst().replicas().size();
     NewTopic topic =
         new NewTopic(options.progressTopic(), 1, replicaCount)
@@ -91,51 +130,7 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
     }
   }
 
-  /**
-   * Waits until the target has the markers of the ended transactions of {@code transactionalIds}.
-   * Kafka omits the marker of a partition without a leader (KAFKA-20734). That hides all later
-   * records, and the producer's next marker could abort committed ones.
-   */
-  void waitForMarkers(List<String> transactionalIds)
-      throws ExecutionException, InterruptedException, SinkException {
-    Set<Long> producerIds = new HashSet<>();
-    admin
-        .describeTransactions(transactionalIds)
-        .all()
-        .get()
-        .values()
-        .forEach(transaction -> producerIds.add(transaction.producerId()));
-    List<TopicPartition> partitions =
-        describeTarget().partitions().stream()
-            .map(info -> new TopicPartition(options.topic(), info.partition()))
-            .toList();
-    long startNanos = System.nanoTime();
-    for (long delayMillis = 2; ; delayMillis = Math.min(2 * delayMillis, 500)) {
-      Set<TopicPartition> openPartitions =
-          Maps.filterValues(
-                  admin.describeProducers(partitions).all().get(),
-                  state ->
-                      state.activeProducers().stream()
-                          .anyMatch(
-                              producer ->
-                                  producerIds.contains(producer.producerId())
-                                      && producer.currentTransactionStartOffset().isPresent()))
-              .keySet();
-      if (openPartitions.isEmpty()) {
-        return;
-      }
-      if (System.nanoTime() - startNanos > options.timeout().toNanos()) {
-        throw new SinkException(
-            SinkException.Kind.REJECTED,
-            "partitions %s lack the marker of an ended transaction, which hides their later records; if kafka-transactions.sh find-hanging lists it, add a sink for a new topic with --from retained, and remove this one; aborting the transaction can lose committed records"
-                .formatted(openPartitions),
-            null);
-      }
-      Thread.sleep(delayMillis);
-    }
-  }
-
-  private Optional<TopicDescription> findTopic(String name)
+  Optional<TopicDescription> findTopic(String name)
       throws ExecutionException, InterruptedException {
     try {
       return Optional.ofNullable(

@@ -10,18 +10,23 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SchemaRegistryServer;
 import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.UpdatePairingContract;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.Conversions;
 import org.apache.avro.data.TimeConversions;
@@ -36,10 +41,12 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 @Tag("server")
-class KafkaSinkTest extends SinkContract {
+class KafkaSinkTest extends SinkContract implements UpdatePairingContract {
   @AutoClose private static KafkaCluster cluster;
 
   @AutoClose private final KafkaTopic topic = new KafkaTopic(cluster, 1);
@@ -87,7 +94,7 @@ class KafkaSinkTest extends SinkContract {
                     .path("schema")
                     .asString());
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (var record : topic.readRecords(0, new ByteArrayDeserializer())) {
+    for (var record : topic.readStableRecords(0, new ByteArrayDeserializer())) {
       GenericRecord decoded =
           new GenericDatumReader<GenericRecord>(avroSchema, avroSchema, data)
               .read(
@@ -115,6 +122,38 @@ class KafkaSinkTest extends SinkContract {
     return cluster.createRestorePoint();
   }
 
+  @Override
+  public Sink createUpsertSink() {
+    return new KafkaSinkFactory().createSink(jsonOptions.withOption("mode", "upsert"), SCHEMA);
+  }
+
+  @Override
+  public void watchDeletes(int keyCount) {
+    // The topic keeps every tombstone.
+  }
+
+  @Override
+  public Set<Long> readDeletedIds(int keyCount) throws Exception {
+    return topic.readRecords().stream()
+        .filter(record -> record.value() == null)
+        .map(record -> JsonMapper.shared().readTree(record.key()).path("id").asLong())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Map<Long, String> readNamesById() throws Exception {
+    Map<Long, String> names = new HashMap<>();
+    for (var record : topic.readRecords()) {
+      names.compute(
+          JsonMapper.shared().readTree(record.key()).path("id").asLong(),
+          (_, _) ->
+              record.value() == null
+                  ? null
+                  : JsonMapper.shared().readTree(record.value()).path("name").asString());
+    }
+    return names;
+  }
+
   @Test
   void writesJsonAndATombstoneOnlyForARemovedKey() throws Exception {
     SinkDriver driver =
@@ -140,13 +179,41 @@ class KafkaSinkTest extends SinkContract {
   }
 
   @Test
-  void upsertKeepsEachKeyInItsPartitionAfterAnIncrease() throws Exception {
-    openJsonDriver(1).close();
+  void writesNoTombstoneForAnUpdateThatACheckpointDivides() throws Exception {
+    SinkDriver driver =
+        openDriver(new KafkaSinkFactory().createSink(jsonOptions, SCHEMA), SCHEMA, 1);
+    driver.addChange(Operation.UPDATE_BEFORE, 0, 1, "a").commitRows();
+    driver.addChange(Operation.UPDATE_AFTER, 0, 1, "b").commitRows();
+    Set<Long> deletedIds = readDeletedIds(2);
+
+    ExpectedFailure.assertFailsWith("[1L]", () -> assertThat(deletedIds).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"append", "upsert"})
+  void keepsEachKeyInItsPartitionAfterAnIncrease(String mode) throws Exception {
+    Sink sink = new KafkaSinkFactory().createSink(jsonOptions.withOption("mode", mode), SCHEMA);
+    openDriver(sink, SCHEMA, 1).close();
     topic.addPartitions(8);
 
-    openJsonDriver(2).addRow(0, 1, "a").addRow(0, 2, "b").addRow(0, 3, "c").commitRows();
+    openDriver(sink, SCHEMA, 2).addRow(0, 1, "a").addRow(0, 2, "b").addRow(0, 3, "c").commitRows();
 
     assertThat(topic.readRecords()).hasSize(3);
+  }
+
+  @Test
+  void findsTheSinksThatHaveCommittedThroughAnotherAddressOrProgressTopic() throws Exception {
+    ConnectorOptions other = jsonOptions.withOption("progress_topic", topic.getName() + "-other");
+    Sink inspected = new KafkaSinkFactory().createSink(jsonOptions, SCHEMA);
+    List<ConnectorOptions> others = List.of(other.withOption("bootstrap_servers", "retired:9092"));
+    SinkDriver driver = openDriver(new KafkaSinkFactory().createSink(other, SCHEMA), SCHEMA, 1);
+    assertThat(inspected.inspectTarget(others).committedSinkIds()).isEmpty();
+
+    driver.addRow(0, 1, "a").commitRows();
+    assertThat(inspected.inspectTarget(others).committedSinkIds()).hasSize(1);
+
+    topic.recreateTopic(1);
+    assertThat(inspected.inspectTarget(others).committedSinkIds()).isEmpty();
   }
 
   @Test
@@ -186,9 +253,6 @@ class KafkaSinkTest extends SinkContract {
   }
 
   private SinkDriver openJsonDriver(long generation) throws SinkException {
-    return openDriver(
-        new KafkaSinkFactory().createSink(jsonOptions.withOption("mode", "upsert"), SCHEMA),
-        SCHEMA,
-        generation);
+    return openDriver(createUpsertSink(), SCHEMA, generation);
   }
 }

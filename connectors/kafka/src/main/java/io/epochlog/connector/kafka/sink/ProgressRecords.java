@@ -1,0 +1,146 @@
+package io.epochlog.connector.kafka.sink;
+
+import com.google.common.primitives.Ints;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
+import io.epochlog.core.id.SinkId;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+
+/**
+ * The contents of a progress topic. The keys of a target's records have its id, so a target that is
+ * created again has none.
+ *
+ * @param valuesByKey each key's last value, in offset order
+ */
+record ProgressRecords(Map<String, byte[]> valuesByKey) {
+  private static final int VNODE_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+  /**
+   * Includes fetched records after {@code endOffset}, because compaction may have removed the ones
+   * that they replace. It fails only if it does not advance for the sink's timeout.
+   */
+  static ProgressRecords readRecords(
+      SinkClients clients,
+      KafkaConsumer<String, byte[]> consumer,
+      TopicPartition partition,
+      long endOffset) {
+    String step = "reading progress topic " + partition.topic();
+    clients.reportStep(step);
+    consumer.assign(List.of(partition));
+    consumer.seekToBeginning(List.of(partition));
+    Map<String, byte[]> valuesByKey = new LinkedHashMap<>();
+    long lastAdvanceNanos = System.nanoTime();
+    for (long position = consumer.position(partition);
+        position < endOffset;
+        position = consumer.position(partition)) {
+      // Under a quota, a broker delays one fetch by many seconds.
+      clients.reportStep(step);
+      for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofMillis(100))) {
+        valuesByKey.remove(record.key());
+        if (record.value() != null) {
+          valuesByKey.put(record.key(), record.value());
+        }
+      }
+      if (consumer.position(partition) > position) {
+        lastAdvanceNanos = System.nanoTime();
+      } else if (System.nanoTime() - lastAdvanceNanos > clients.getTimeout().toNanos()) {
+        throw new KafkaException(
+            "progress topic %s is unavailable, or has an open transaction at offset %d"
+                .formatted(partition.topic(), position));
+      }
+    }
+    return new ProgressRecords(valuesByKey);
+  }
+
+  static String formatProgressPrefix(Uuid targetId) {
+    return "progress/%s/".formatted(targetId);
+  }
+
+  static String formatPositionsPrefix(Uuid targetId) {
+    return "offsets/%s/".formatted(targetId);
+  }
+
+  static String formatPartitionCountPrefix(Uuid targetId) {
+    return "partitions/%s/".formatted(targetId);
+  }
+
+  static byte[] encodeProgress(List<VnodeProgress> progress) {
+    ByteBuffer value = ByteBuffer.allocate(VNODE_BYTES * progress.size());
+    progress.forEach(
+        entry ->
+            value
+                .putInt(entry.vnode())
+                .putLong(entry.epoch().value())
+                .putLong(entry.nextSequence()));
+    return value.array();
+  }
+
+  List<ClaimRecord> listClaims() {
+    return streamEntries(ClaimRecord.KEY_PREFIX)
+        .map(entry -> ClaimRecord.parseKey(entry.getKey()))
+        .toList();
+  }
+
+  /** Returns the newest progress of each vnode that has any. */
+  Map<Integer, VnodeProgress> getProgress(Uuid targetId, SinkId sinkId) {
+    Map<Integer, VnodeProgress> progress = new HashMap<>();
+    streamEntries(formatProgressPrefix(targetId) + sinkId + "/")
+        .flatMap(entry -> decodeProgress(entry.getValue()).stream())
+        .forEach(entry -> progress.put(entry.vnode(), entry));
+    return progress;
+  }
+
+  /** Returns the last positions of each vnode range that the sink has had. */
+  Stream<Map<Integer, TargetPosition>> streamPositions(Uuid targetId, SinkId sinkId) {
+    return streamEntries(formatPositionsPrefix(targetId) + sinkId + "/")
+        .map(entry -> TargetPosition.decodePositions(entry.getValue()));
+  }
+
+  /** Returns the first partition count that any connection has recorded for the target. */
+  Optional<Integer> findPartitionCount(Uuid targetId) {
+    return streamEntries(formatPartitionCountPrefix(targetId))
+        .findFirst()
+        .map(entry -> Ints.fromByteArray(entry.getValue()));
+  }
+
+  /** Returns the sinks that have committed rows. A claim alone stores epoch 0. */
+  Set<SinkId> listCommittedSinkIds(Uuid targetId) {
+    return streamEntries(formatProgressPrefix(targetId))
+        .filter(
+            entry ->
+                decodeProgress(entry.getValue()).stream()
+                    .anyMatch(progress -> progress.epoch().value() > 0))
+        .map(entry -> SinkId.parse(entry.getKey().split("/", 4)[2]))
+        .collect(Collectors.toSet());
+  }
+
+  private Stream<Map.Entry<String, byte[]>> streamEntries(String keyPrefix) {
+    return valuesByKey.entrySet().stream()
+        .filter(entry -> entry.getKey() != null && entry.getKey().startsWith(keyPrefix));
+  }
+
+  private static List<VnodeProgress> decodeProgress(byte[] value) {
+    List<VnodeProgress> progress = new ArrayList<>();
+    ByteBuffer buffer = ByteBuffer.wrap(value);
+    while (buffer.hasRemaining()) {
+      progress.add(
+          new VnodeProgress(buffer.getInt(), new Epoch(buffer.getLong()), buffer.getLong()));
+    }
+    return progress;
+  }
+}

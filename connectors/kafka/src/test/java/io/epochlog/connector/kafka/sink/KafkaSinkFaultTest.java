@@ -1,0 +1,300 @@
+package io.epochlog.connector.kafka.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.awaitility.Awaitility.await;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.SinkException.Kind;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.KafkaCluster;
+import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SinkContract;
+import io.epochlog.testing.SinkDriver;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.assertj.core.api.AbstractStringAssert;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The sink on a broker that loses data, and after many failed or slow attempts. */
+@Tag("server")
+@Tag("slow")
+@Timeout(300)
+class KafkaSinkFaultTest {
+  private static final VnodeRange VNODES = new VnodeRange(0, 1);
+  private static final int MAX_TRANSACTION_MILLIS = 90_000;
+
+  @AutoClose private static KafkaCluster cluster;
+
+  private final SinkId sinkId = new SinkId(UUID.randomUUID());
+  private final List<AutoCloseable> resources = new ArrayList<>();
+
+  private record Target(KafkaTopic topic, KafkaTopic progress, ConnectorOptions options) {
+    Sink createSink() {
+      return new KafkaSinkFactory().createSink(options, SinkContract.SCHEMA);
+    }
+  }
+
+  @BeforeAll
+  static void startBroker() throws IOException {
+    cluster =
+        KafkaCluster.startNew(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            KafkaCluster.Options.createForTests(
+                List.of(),
+                Map.of(
+                    "transaction.abort.timed.out.transaction.cleanup.interval.ms",
+                    "100",
+                    "transaction.max.timeout.ms",
+                    Integer.toString(MAX_TRANSACTION_MILLIS))));
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources.reversed()) {
+      resource.close();
+    }
+  }
+
+  /** The cases share one restart of the broker. */
+  @Test
+  void stopsOnlyIfARestartHasLostCommittedRecords() throws Exception {
+    Target intact = createTarget();
+    Target truncated = createTarget();
+    Target refilled = createTarget();
+    Target interrupted = createTarget();
+    Target withoutProgressMarker = createTarget();
+    SinkDriver intactDriver = commitTwoRows(intact);
+    SinkDriver truncatedDriver = commitTwoRows(truncated);
+    SinkDriver refilledDriver = commitTwoRows(refilled);
+    SinkDriver interruptedDriver = commitTwoRows(interrupted).addRow(0, 3, "c").writeRows();
+    waitForBatchCount(interrupted.topic, 5);
+    commitTwoRows(withoutProgressMarker);
+
+    cluster.killBrokers();
+    removeLastBatches(truncated.topic, 2);
+    removeLastBatches(refilled.topic, 2);
+    removeLastBatches(interrupted.topic, 1);
+    removeLastBatches(withoutProgressMarker.progress, 1);
+    cluster.startBrokers();
+    refilled.topic.sendValues(0, Collections.nCopies(10, "other"));
+
+    intactDriver.addRow(0, 3, "c").commitRows();
+    assertThat(openDriver(intact.createSink()).getCommittedRowCount()).isEqualTo(3);
+
+    String loss = "has lost committed records between offsets 2 and 3";
+    assertFailure(Kind.REJECTED, truncatedDriver.addRow(0, 3, "c")::commitRows).contains(loss);
+    assertFailure(Kind.REJECTED, () -> openDriver(truncated.createSink())).contains(loss);
+    assertThat(truncated.topic.readRecords()).hasSize(1);
+    assertFailure(Kind.REJECTED, refilledDriver.getConnection()::readClaimedProgress)
+        .contains(loss);
+    assertFailure(Kind.REJECTED, () -> openDriver(refilled.createSink())).contains(loss);
+
+    assertThatExceptionOfType(SinkException.class).isThrownBy(interruptedDriver::commitRows);
+    assertThat(openDriver(interrupted.createSink()).getCommittedRowCount()).isEqualTo(2);
+
+    assertFailure(Kind.REJECTED, () -> openDriver(withoutProgressMarker.createSink()))
+        .contains(withoutProgressMarker.progress.getName() + "-0", "lack the marker");
+  }
+
+  @Test
+  void commitsNothingAfterItsProgressTopicWasCreatedAgain() throws Exception {
+    Target target = createTarget();
+    SinkDriver driver = commitTwoRows(target).addRow(0, 3, "c").writeRows();
+
+    target.progress.recreateTopic(1);
+    target.progress.setConfigs(Map.of("cleanup.policy", "compact"));
+
+    assertThatExceptionOfType(SinkException.class).isThrownBy(driver::commitRows);
+    driver.close();
+    assertThat(claimMissingProgress(target)).allMatch(VnodeProgress::isMissing);
+    assertThat(target.topic.readRecords()).hasSize(2);
+  }
+
+  @Test
+  void fencesAndDeletesTheRecordsOfManyFailedClaims() throws Exception {
+    Target target = createTarget();
+    target.progress.sendRecords(
+        IntStream.range(0, 200)
+            .mapToObj(index -> new ClaimRecord(sinkId, 1, VNODES, "failed-" + index).formatKey())
+            .map(key -> target.progress.createRecord(0, key, ""))
+            .toList());
+
+    assertThat(claimMissingProgress(target)).allMatch(VnodeProgress::isMissing);
+
+    Set<String> keys = new HashSet<>();
+    for (ConsumerRecord<String, String> record : target.progress.readRecords()) {
+      var _ = record.value() == null ? keys.remove(record.key()) : keys.add(record.key());
+    }
+    assertThat(keys).filteredOn(key -> key.startsWith(ClaimRecord.KEY_PREFIX)).hasSize(1);
+  }
+
+  @Test
+  void repeatsAnExpiredTransactionWithALongerTimeout() throws Exception {
+    Target target = createTarget();
+    Sink sink =
+        new KafkaSinkFactory()
+            .createSink(
+                target.options.withOption("properties.transaction.timeout.ms", "1500"),
+                SinkContract.SCHEMA);
+
+    // On a slow machine, a claim's own transactions can expire too.
+    for (int attempt = 0; attempt < 8 && target.topic.readRecords().isEmpty(); attempt++) {
+      try (SinkDriver driver = createDriver(sink)) {
+        driver.claimVnodes();
+        if (driver.getCommittedRowCount() == 0) {
+          driver.addRow(0, 1, "a").writeRows();
+          Thread.sleep(2200);
+          driver.commitRows();
+        }
+      } catch (SinkException e) {
+        assertThat(e.getKind()).isNotEqualTo(Kind.REJECTED);
+      }
+    }
+
+    assertThat(target.topic.readRecords()).hasSize(1);
+  }
+
+  @Test
+  void raisesTheTransactionTimeoutOnlyToTheLimitOfTheBrokers() throws Exception {
+    TransactionTimeout timeout = new TransactionTimeout();
+    try (SinkClients clients =
+        new SinkClients(
+            KafkaSinkOptions.parseOptions(createTarget().options, SinkContract.SCHEMA))) {
+      timeout.recordExpiry(Duration.ofSeconds(60));
+      assertThat(timeout.startProducer(clients, "slow").timeout())
+          .hasMillis(MAX_TRANSACTION_MILLIS);
+      timeout.recordExpiry(Duration.ofMillis(MAX_TRANSACTION_MILLIS));
+      assertThat(timeout.startProducer(clients, "slow").timeout())
+          .hasMillis(MAX_TRANSACTION_MILLIS);
+      timeout.recordCommit();
+      assertThat(timeout.startProducer(clients, "slow").timeout()).hasSeconds(60);
+    }
+  }
+
+  @Test
+  void reportsTheStepsOfAClaimAndOfNoCommit() throws Exception {
+    Target target = createTarget();
+    SinkDriver driver = createDriver(target.createSink());
+    List<String> steps = new ArrayList<>();
+    driver.getConnection().setClaimListener(steps::add);
+
+    driver.claimVnodes();
+
+    assertThat(steps)
+        .allMatch(step -> step.contains(target.topic.getServers()))
+        .anyMatch(step -> step.contains("transaction.state.log.replication.factor"))
+        .anyMatch(step -> step.contains("reading progress topic " + target.progress.getName()));
+    steps.clear();
+    driver.addRow(0, 1, "a").commitRows();
+    assertThat(steps).isEmpty();
+  }
+
+  private Target createTarget() throws Exception {
+    KafkaTopic topic = new KafkaTopic(cluster, 1);
+    KafkaTopic progress = new KafkaTopic(cluster, 1);
+    Collections.addAll(resources, topic, progress);
+    progress.setConfigs(Map.of("cleanup.policy", "compact"));
+    return new Target(
+        topic,
+        progress,
+        ConnectorOptions.create("kafka", Path.of("."))
+            .withOption("bootstrap_servers", topic.getServers())
+            .withOption("topic", topic.getName())
+            .withOption("progress_topic", progress.getName()));
+  }
+
+  private SinkDriver createDriver(Sink sink) {
+    SinkDriver driver =
+        new SinkDriver(
+            sink, SinkContract.SCHEMA, new SinkClaim(sinkId, new Generation(1), 0, VNODES));
+    resources.add(driver);
+    return driver;
+  }
+
+  private SinkDriver openDriver(Sink sink) throws SinkException {
+    SinkDriver driver = createDriver(sink);
+    driver.claimVnodes();
+    return driver;
+  }
+
+  /** Leaves a record, a marker, a record and a marker in the target. */
+  private SinkDriver commitTwoRows(Target target) throws SinkException {
+    SinkDriver driver = openDriver(target.createSink());
+    driver.addRow(0, 1, "a").commitRows();
+    driver.addRow(0, 2, "b").commitRows();
+    return driver;
+  }
+
+  private List<VnodeProgress> claimMissingProgress(Target target) throws SinkException {
+    return createDriver(target.createSink())
+        .getConnection()
+        .claimVnodes(List.of(VnodeProgress.createMissing(0)));
+  }
+
+  private static AbstractStringAssert<?> assertFailure(Kind kind, ThrowingCallable call) {
+    return assertThat(
+        assertThatExceptionOfType(SinkException.class)
+            .isThrownBy(call)
+            .matches(error -> error.getKind() == kind, kind.name())
+            .actual()
+            .getMessage());
+  }
+
+  private static void waitForBatchCount(KafkaTopic topic, int expectedCount) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              try (RandomAccessFile segment = openSegment(topic)) {
+                return listBatchPositions(segment).size() == expectedCount;
+              }
+            });
+  }
+
+  /** Does what a power loss does to the unsynced tail of a partition. */
+  private static void removeLastBatches(KafkaTopic topic, int batchCount) throws IOException {
+    try (RandomAccessFile segment = openSegment(topic)) {
+      segment.setLength(listBatchPositions(segment).reversed().get(batchCount - 1));
+    }
+  }
+
+  private static RandomAccessFile openSegment(KafkaTopic topic) throws IOException {
+    Path directory = cluster.getDataDirectory(0).resolve(topic.getName() + "-0");
+    return new RandomAccessFile(directory.resolve("0".repeat(20) + ".log").toFile(), "rw");
+  }
+
+  /** A batch starts with its offset and its remaining length. */
+  private static List<Long> listBatchPositions(RandomAccessFile segment) throws IOException {
+    List<Long> positions = new ArrayList<>();
+    for (long position = 0; position < segment.length(); ) {
+      positions.add(position);
+      segment.seek(position + Long.BYTES);
+      position += Long.BYTES + Integer.BYTES + segment.readInt();
+    }
+    return positions;
+  }
+}
