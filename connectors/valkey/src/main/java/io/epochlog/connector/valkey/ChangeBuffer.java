@@ -1,24 +1,30 @@
 package io.epochlog.connector.valkey;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.epochlog.client.connector.MemoryDemand;
-import java.io.ByteArrayInputStream;
+import io.epochlog.client.connector.SinkException;
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one transaction by vnode. Those above a heap limit go to a temporary file. */
 final class ChangeBuffer {
-  private record Extent(long offset, int byteCount) {}
+  private record Extent(long offset, int changeCount) {}
+
+  /** Receives changes. */
+  interface ChangeConsumer {
+    void acceptChange(Change change) throws IOException, SinkException;
+  }
 
   private final ListMultimap<Integer, Change> changesByVnode = ArrayListMultimap.create();
   private final ListMultimap<Integer, Extent> extentsByVnode = ArrayListMultimap.create();
@@ -38,22 +44,20 @@ final class ChangeBuffer {
     }
   }
 
-  /** Returns the changes of {@code vnode} in the order of their addition. */
-  List<Change> readChanges(int vnode) throws IOException {
-    if (file == null) {
-      return changesByVnode.get(vnode);
-    }
-    List<Change> changes = new ArrayList<>();
+  /** Passes on the changes of {@code vnode} in the order of their addition. */
+  void readChanges(int vnode, ChangeConsumer consumer) throws IOException, SinkException {
     for (Extent extent : extentsByVnode.get(vnode)) {
-      byte[] bytes =
-          Channels.newInputStream(file.position(extent.offset())).readNBytes(extent.byteCount());
-      DataInputStream input = new DataInputStream(new ByteArrayInputStream(bytes));
-      while (input.available() > 0) {
-        changes.add(Change.readChange(input, vnode));
+      DataInputStream input =
+          new DataInputStream(
+              new BufferedInputStream(
+                  Channels.newInputStream(requireNonNull(file).position(extent.offset()))));
+      for (int index = 0; index < extent.changeCount(); index++) {
+        consumer.acceptChange(Change.readChange(input, vnode));
       }
     }
-    changes.addAll(changesByVnode.get(vnode));
-    return changes;
+    for (Change change : changesByVnode.get(vnode)) {
+      consumer.acceptChange(change);
+    }
   }
 
   /** Drops all changes, and deletes the file. */
@@ -78,10 +82,11 @@ final class ChangeBuffer {
     }
     for (int vnode : changesByVnode.keySet()) {
       ByteArrayDataOutput output = ByteStreams.newDataOutput();
-      changesByVnode.get(vnode).forEach(change -> change.writeChange(output));
-      byte[] bytes = output.toByteArray();
-      extentsByVnode.put(vnode, new Extent(file.position(), bytes.length));
-      Channels.newOutputStream(file).write(bytes);
+      for (Change change : changesByVnode.get(vnode)) {
+        change.writeChange(output);
+      }
+      extentsByVnode.put(vnode, new Extent(file.position(), changesByVnode.get(vnode).size()));
+      Channels.newOutputStream(file).write(output.toByteArray());
     }
     changesByVnode.clear();
     heapBytes = 0;

@@ -1,12 +1,10 @@
 package io.epochlog.connector.valkey;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SinkException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -25,23 +23,18 @@ interface ChangeFilter {
     }
   }
 
+  /**
+   * The state of each key of some changes.
+   *
+   * @param stagedKeys those whose state is from an earlier part of the same script, so that their
+   *     hashes do not show it yet
+   */
+  record KeyStates(Map<ByteString, ByteString> statesByKey, Set<ByteString> stagedKeys) {}
+
   /** Returns the name of the hash that holds the states. */
   String getStatesKey();
 
-  /** Selects from {@code changes}, which are at least one, and those of each vnode in log order. */
-  Selection selectChanges(Jedis client, List<Change> changes) throws SinkException;
-
-  default Map<ByteString, ByteString> readStates(Jedis client, List<Change> changes) {
-    List<ByteString> keys = changes.stream().map(Change::key).distinct().toList();
-    List<byte[]> values =
-        client.hmget(
-            getStatesKey().getBytes(UTF_8),
-            keys.stream().map(ByteString::toByteArray).toArray(byte[][]::new));
-    Map<ByteString, ByteString> states = new HashMap<>();
-    for (int index = 0; index < keys.size(); index++) {
-      byte[] value = values.get(index);
-      states.put(keys.get(index), value == null ? ByteString.EMPTY : ByteString.copyFrom(value));
-    }
-    return states;
-  }
+  /** Selects from {@code changes}, which are at least one, and those of each key in log order. */
+  Selection selectChanges(Jedis client, List<Change> changes, KeyStates states)
+      throws SinkException;
 }

@@ -13,12 +13,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 
-/** Calls {@code commit.lua}. Lists travel as MessagePack, which the server decodes in one call. */
+/**
+ * Calls {@code commit.lua}. Lists travel as MessagePack, which the server decodes in one call. The
+ * changes of one script can exceed the heap, so all parts but the last are staged in a hash.
+ */
 final class CommitScript {
   private static final int FALSE_TAG = 0xc2;
   private static final int TRUE_TAG = 0xc3;
@@ -28,6 +34,8 @@ final class CommitScript {
   private static final int STRING_TAG = 0xdb;
   private static final int ARRAY_TAG = 0xdd;
 
+  private static final ByteString STAGED_STATE_PREFIX = ByteString.copyFromUtf8("state:");
+
   /** Replaces the progress entry of {@code vnode}, which thereby advances by {@code rowCount}. */
   record EntryUpdate(String vnode, String nextEntry, long rowCount) {}
 
@@ -35,7 +43,10 @@ final class CommitScript {
   private final List<String> keys;
   private final byte[] columnDefinitions;
   private final String token;
+  private final byte[] statesKey;
+  private final byte[] stagingKey;
   private long scriptCount;
+  private int stagedPartCount;
 
   CommitScript(ValkeyOptions options, SinkClaim claim, String token, String statesKey) {
     this.token = token;
@@ -59,13 +70,54 @@ final class CommitScript {
                   IntStream.of(index, counts.valueCountIndex(), counts.rowCountIndex())
                       .forEach(column -> sumCounts.add(Ints.indexOf(valueIndexes, column) + 1)));
     }
-    columnDefinitions = packValues(fieldNames, functionNames, sumCounts);
+    columnDefinitions = packValues(fieldNames, functionNames, sumCounts, options.listCountNames());
+    String progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
+    // claim.lua deletes the hash of this name.
+    String stagingName = progressKey + ":staged:" + token;
+    this.statesKey = statesKey.getBytes(UTF_8);
+    stagingKey = stagingName.getBytes(UTF_8);
     keys =
         List.of(
-            keySpace.formatProgressKey(claim.sinkId().toString()),
+            progressKey,
             options.formatCountsKey(),
             statesKey,
-            PositionFilter.formatMovedKey(keySpace, claim.logId()));
+            PositionFilter.formatMovedKey(keySpace, claim.logId()),
+            CountLayouts.formatRegistryKey(keySpace),
+            stagingName);
+  }
+
+  /** Returns the states that the keys of {@code changes} have after the staged parts. */
+  ChangeFilter.KeyStates readStates(Jedis client, List<Change> changes) {
+    List<ByteString> changedKeys = changes.stream().map(Change::key).distinct().toList();
+    Map<ByteString, ByteString> states =
+        readFields(client, statesKey, ByteString.EMPTY, changedKeys);
+    Map<ByteString, ByteString> staged =
+        stagedPartCount == 0
+            ? Map.of()
+            : readFields(client, stagingKey, STAGED_STATE_PREFIX, changedKeys);
+    states.putAll(staged);
+    changedKeys.forEach(key -> states.putIfAbsent(key, ByteString.EMPTY));
+    return new ChangeFilter.KeyStates(states, staged.keySet());
+  }
+
+  /** Uploads changes that the next {@link #tryCommit} applies before its own. */
+  void stagePart(Jedis client, ChangeFilter.Selection selection) {
+    Map<byte[], byte[]> fields = new IdentityHashMap<>();
+    fields.put(("part:" + ++stagedPartCount).getBytes(UTF_8), packPart(selection));
+    selection
+        .nextStates()
+        .forEach(
+            (key, state) ->
+                fields.put(STAGED_STATE_PREFIX.concat(key).toByteArray(), state.toByteArray()));
+    client.hset(stagingKey, fields);
+  }
+
+  /** Frees the server's memory after a commit that has not applied its staged parts. */
+  void deleteStagedParts(Jedis client) {
+    if (stagedPartCount > 0) {
+      stagedPartCount = 0;
+      client.unlink(stagingKey);
+    }
   }
 
   /**
@@ -78,6 +130,44 @@ final class CommitScript {
       Collections.addAll(progressFields, update.vnode(), update.nextEntry());
       rowCount += update.rowCount();
     }
+    List<byte[]> arguments =
+        new ArrayList<>(
+            Script.encodeStrings(
+                List.of(
+                    options.keySpace().prefix(),
+                    options.aggregation().isPresent() ? "merge" : "upsert",
+                    Long.toString(rowCount),
+                    token,
+                    Long.toString(scriptCount),
+                    Integer.toString(stagedPartCount))));
+    Collections.addAll(
+        arguments, columnDefinitions, packValues(progressFields), packPart(selection));
+    if (!Script.COMMIT.runScript(client, keys, arguments).equals(1L)) {
+      deleteStagedParts(client);
+      return false;
+    }
+    scriptCount++;
+    stagedPartCount = 0;
+    return true;
+  }
+
+  /** Returns the values of those of {@code keys} that have a field, which has {@code prefix}. */
+  private static Map<ByteString, ByteString> readFields(
+      Jedis client, byte[] hashKey, ByteString prefix, List<ByteString> keys) {
+    List<byte[]> values =
+        client.hmget(
+            hashKey,
+            keys.stream().map(key -> prefix.concat(key).toByteArray()).toArray(byte[][]::new));
+    Map<ByteString, ByteString> valuesByKey = new HashMap<>();
+    for (int index = 0; index < keys.size(); index++) {
+      if (values.get(index) != null) {
+        valuesByKey.put(keys.get(index), ByteString.copyFrom(values.get(index)));
+      }
+    }
+    return valuesByKey;
+  }
+
+  private static byte[] packPart(ChangeFilter.Selection selection) {
     List<@Nullable ByteString> states = new ArrayList<>();
     selection
         .nextStates()
@@ -93,20 +183,7 @@ final class CommitScript {
       changes.add(change.isRetraction());
       changes.addAll(change.values());
     }
-    List<byte[]> arguments =
-        new ArrayList<>(
-            Script.encodeStrings(
-                List.of(
-                    options.keySpace().prefix(),
-                    options.aggregation().isPresent() ? "merge" : "upsert",
-                    Long.toString(rowCount),
-                    token,
-                    Long.toString(scriptCount))));
-    arguments.add(columnDefinitions);
-    arguments.add(packValues(progressFields, states, selection.movedKeys(), changes));
-    boolean isCommitted = Script.COMMIT.runScript(client, keys, arguments).equals(1L);
-    scriptCount += isCommitted ? 1 : 0;
-    return isCommitted;
+    return packValues(states, selection.movedKeys(), changes);
   }
 
   /** Returns a key of {@code MERGE_FUNCTIONS} in {@code merge.lua}. */
@@ -125,7 +202,7 @@ final class CommitScript {
     };
   }
 
-  private static byte[] packValues(Object... values) {
+  static byte[] packValues(Object... values) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     // It only buffers. The streams of the JDK take a lock for each byte.
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);

@@ -13,8 +13,11 @@ import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Transaction;
 
@@ -32,13 +35,16 @@ final class KeySpaceOwnership {
   private final SinkClaim claim;
   private final OwnershipContext context;
   private final String ownField;
-  private final String countsKey;
+  private final ValkeyOptions options;
+  private final Consumer<String> stepListener;
   private final String progressKey;
 
-  KeySpaceOwnership(Jedis client, ValkeyOptions options, SinkClaim claim) {
+  KeySpaceOwnership(
+      Jedis client, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener) {
     this.client = client;
     keySpace = options.keySpace();
-    countsKey = options.formatCountsKey();
+    this.options = options;
+    this.stepListener = stepListener;
     this.claim = claim;
     context = claim.ownershipContext().orElseThrow();
     ownField = RecordedWriter.formatField(claim.sinkId(), keySpace);
@@ -79,7 +85,11 @@ final class KeySpaceOwnership {
     }
     WriterRecord record = own.map(RecordedWriter::record).orElse(WriterRecord.getDefaultInstance());
     if (context.adoption().getReplayPermitCount() > record.getAdoption().getReplayPermitCount()) {
-      return tryStoreRecord(OwnershipChecks.fetchJob(claim), List.of(), /* dropsCounts= */ false);
+      JobRecord job = OwnershipChecks.fetchJob(claim);
+      List<JobRecord> catalog =
+          own.isPresent() || others.isEmpty() ? List.of() : context.catalog().listJobs();
+      List<RecordedWriter> displaced = listEndedWithoutKeys(others, catalog);
+      return tryStoreRecord(job, displaced, own.isEmpty() && displaced.size() == others.size());
     }
     if (client.hexists(progressKey, FENCED_FIELD)) {
       throw OwnershipChecks.createStop(
@@ -97,32 +107,23 @@ final class KeySpaceOwnership {
     JobRecord job = OwnershipChecks.fetchJob(claim);
     Optional<JobRecord> accepted = own.isPresent() ? own.get().readInput(client) : Optional.empty();
     List<JobRecord> catalog = others.isEmpty() ? List.of() : context.catalog().listJobs();
-    List<RecordedWriter> displaced = new ArrayList<>();
+    List<RecordedWriter> displaced = listEndedWithoutKeys(others, catalog);
+    others.removeAll(displaced);
     for (RecordedWriter other : others) {
-      boolean isPresent = other.isPresentIn(catalog);
-      boolean hasEnded = !isPresent && other.isListedIn(catalog);
-      if (!isPresent && isDisplaceable(other, hasEnded)) {
-        // A live sink of another cluster stays a writer if its input is disjoint.
-        if (hasEnded || findConflict(other, job, accepted, false).isPresent()) {
-          displaced.add(other);
-        }
-      } else {
-        Optional<String> conflict = findConflict(other, job, accepted, hasEnded);
-        if (conflict.isPresent()) {
+      boolean hasEnded = other.hasEndedIn(catalog);
+      // A live sink of another cluster stays a writer if its input is disjoint.
+      Optional<String> conflict = findConflict(other, job, accepted, hasEnded);
+      if (conflict.isPresent()) {
+        client.watch(other.getProgressKey());
+        if (other.isListedIn(catalog) || hasKeys(other.getKeySpace())) {
           throw createStop(conflict.get());
         }
+        displaced.add(other);
       }
     }
     others.removeAll(displaced);
     checkPredecessors(others, start);
-    for (RecordedWriter other : displaced) {
-      client.watch(other.getProgressKey());
-      if (ServerChecks.hasKeys(client, other.getKeySpace())) {
-        return false;
-      }
-    }
-    return tryStoreRecord(
-        job, displaced, own.isEmpty() && others.isEmpty() && !displaced.isEmpty());
+    return tryStoreRecord(job, displaced, own.isEmpty() && others.isEmpty());
   }
 
   /** Another shard's server lacks this shard's progress, which would look like lost writes. */
@@ -141,12 +142,19 @@ final class KeySpaceOwnership {
     }
   }
 
-  /** Fences an ended sink first, whose readers may still be running. */
-  private boolean isDisplaceable(RecordedWriter other, boolean hasEnded) {
-    if (hasEnded) {
-      client.hset(other.getProgressKey(), FENCED_FIELD, "");
-    }
-    return !ServerChecks.hasKeys(client, other.getKeySpace());
+  /** Fences the ended sinks first, whose readers may still be running. */
+  private List<RecordedWriter> listEndedWithoutKeys(
+      List<RecordedWriter> writers, List<JobRecord> catalog) {
+    List<RecordedWriter> ended = new ArrayList<>(writers);
+    ended.removeIf(writer -> !writer.hasEndedIn(catalog));
+    ended.forEach(writer -> client.hset(writer.getProgressKey(), FENCED_FIELD, ""));
+    Map<KeySpace, Boolean> hasKeysBySpace = new HashMap<>();
+    ended.removeIf(writer -> hasKeysBySpace.computeIfAbsent(writer.getKeySpace(), this::hasKeys));
+    return ended;
+  }
+
+  private boolean hasKeys(KeySpace scanned) {
+    return ServerChecks.hasKeys(client, scanned, stepListener);
   }
 
   private Optional<String> findConflict(
@@ -228,7 +236,12 @@ final class KeySpaceOwnership {
   }
 
   private boolean tryStoreRecord(
-      JobRecord job, List<RecordedWriter> displaced, boolean dropsCounts) {
+      JobRecord job, List<RecordedWriter> displaced, boolean isOnlyWriter)
+      throws SinkException, IOException {
+    StaleMetadata stale =
+        isOnlyWriter && !displaced.isEmpty()
+            ? StaleMetadata.readMetadata(client, options, stepListener)
+            : null;
     String sinkId = claim.sinkId().toString();
     WriterRecord record =
         WriterRecord.newBuilder()
@@ -256,8 +269,8 @@ final class KeySpaceOwnership {
         transaction.hdel(RecordedWriter.RECORDS_KEY, other.field());
         transaction.hdel(RecordedWriter.INPUTS_KEY, other.field());
       }
-      if (dropsCounts) {
-        transaction.unlink(countsKey);
+      if (stale != null) {
+        stale.deleteMetadata(transaction);
       }
       transaction.hdel(progressKey, FENCED_FIELD);
       transaction.hset(

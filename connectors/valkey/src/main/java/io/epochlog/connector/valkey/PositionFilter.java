@@ -31,11 +31,11 @@ record PositionFilter(ValkeyOptions options, LogId logId, Supplier<KeyOrderRule>
   }
 
   @Override
-  public Selection selectChanges(Jedis client, List<Change> changes) throws SinkException {
+  public Selection selectChanges(Jedis client, List<Change> changes, KeyStates states)
+      throws SinkException {
     KeyOrderRule rule = rules.get();
     Selection selection =
-        new Selection(
-            new ArrayList<>(), readStates(client, changes), new HashMap<>(), new ArrayList<>());
+        new Selection(new ArrayList<>(), states.statesByKey(), new HashMap<>(), new ArrayList<>());
     for (Change change : changes) {
       ByteBuffer state =
           selection

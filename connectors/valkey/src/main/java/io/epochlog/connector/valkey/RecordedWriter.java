@@ -36,13 +36,19 @@ record RecordedWriter(String field, WriterRecord record) {
   /** Is {@link #readWriters} for the records in the hash {@code key}. */
   static List<RecordedWriter> readHash(Jedis client, String key, KeySpace keySpace)
       throws IOException {
+    List<RecordedWriter> writers = readAllWriters(client, key);
+    writers.removeIf(writer -> !writer.getKeySpace().overlaps(keySpace));
+    return writers;
+  }
+
+  /** Returns every record in the hash {@code key}. */
+  static List<RecordedWriter> readAllWriters(Jedis client, String key) throws IOException {
     List<RecordedWriter> writers = new ArrayList<>();
     for (Map.Entry<byte[], byte[]> entry : client.hgetAll(key.getBytes(UTF_8)).entrySet()) {
       writers.add(
           new RecordedWriter(
               new String(entry.getKey(), UTF_8), WriterRecord.parseFrom(entry.getValue())));
     }
-    writers.removeIf(writer -> !writer.getKeySpace().overlaps(keySpace));
     return writers;
   }
 
@@ -70,6 +76,10 @@ record RecordedWriter(String field, WriterRecord record) {
 
   boolean isListedIn(List<JobRecord> catalog) {
     return catalog.stream().anyMatch(job -> job.getLogId().equals(record.getLogId()));
+  }
+
+  boolean hasEndedIn(List<JobRecord> catalog) {
+    return isListedIn(catalog) && !isPresentIn(catalog);
   }
 
   /** Returns whether {@code catalog} has this sink, and it has not ended. */

@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Transaction;
 import redis.clients.jedis.exceptions.JedisNoScriptException;
 
 /** The Lua scripts of the sink. */
 enum Script {
   CLAIM("claim.lua"),
+  CLEAR("clear.lua"),
   TIMELINE("timeline.lua"),
   COMMIT("merge.lua", "commit.lua");
 
@@ -41,6 +43,10 @@ enum Script {
     } catch (JedisNoScriptException e) {
       return client.eval(source.getBytes(UTF_8), encodedKeys, arguments);
     }
+  }
+
+  void queueScript(Transaction transaction, List<String> keys, List<String> arguments) {
+    transaction.eval(source, keys, arguments);
   }
 
   static List<byte[]> encodeStrings(List<String> texts) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.function.Consumer;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
@@ -12,7 +13,7 @@ import redis.clients.jedis.resps.ScanResult;
 /** Reads facts about a server, and changes nothing. */
 final class ServerChecks {
   private static final int MIN_MAJOR_VERSION = 7;
-  private static final int SCAN_KEY_COUNT = 1000;
+  static final int SCAN_KEY_COUNT = 1000;
 
   private ServerChecks() {}
 
@@ -25,6 +26,10 @@ final class ServerChecks {
       throws SinkException, IOException {
     Properties info = new Properties();
     info.load(new StringReader(client.info().replace("\\", "/")));
+    // A server reports its append-only file as off while it loads that file.
+    if (info.getProperty("loading", "0").equals("1")) {
+      throw new SinkException(SinkException.Kind.RETRYABLE, address + " is loading its data", null);
+    }
     if (!info.getProperty("role", "").equals("master")) {
       throw new SinkException(
           SinkException.Kind.RETRYABLE,
@@ -40,10 +45,17 @@ final class ServerChecks {
 
   /** Returns whether the server has a key of {@code keySpace}. It may scan every key. */
   static boolean hasKeys(Jedis client, KeySpace keySpace) {
+    return hasKeys(client, keySpace, _ -> {});
+  }
+
+  /** Reports each page of the scan as a step of a claim. */
+  static boolean hasKeys(Jedis client, KeySpace keySpace, Consumer<String> stepListener) {
+    String step = "scanning for keys with the prefix " + keySpace.prefix();
     ScanParams parameters =
         new ScanParams().match(keySpace.formatScanPattern()).count(SCAN_KEY_COUNT);
     byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
     while (true) {
+      stepListener.accept(step);
       ScanResult<byte[]> page = client.scan(cursor, parameters);
       if (page.getResult().stream().anyMatch(keySpace::containsKey)) {
         return true;

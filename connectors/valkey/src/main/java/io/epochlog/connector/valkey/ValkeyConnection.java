@@ -9,11 +9,13 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.UpdateBeforeFilter;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,11 @@ final class ValkeyConnection implements SinkConnection {
 
   private static final int SCRIPT_HEAP_BYTES = 64 << 10;
 
+  /** Bounds the changes of a script that are in the heap at once, and those that await a pair. */
+  private static final int PART_HEAP_BYTES = 256 << 10;
+
+  private static final String SEQUENCE_SUM_FIELD = "sequence_sum";
+
   private final ValkeyOptions options;
   private final SinkClaim claim;
   private final @Nullable ChangeFilter filter;
@@ -52,6 +60,9 @@ final class ValkeyConnection implements SinkConnection {
 
   private final ChangeBuffer buffer = new ChangeBuffer();
   private final List<VnodeProgress> progress = new ArrayList<>();
+  private final UpdateBeforeFilter<Change> updateFilter =
+      new UpdateBeforeFilter<>(Change.CODEC, PART_HEAP_BYTES, buffer::addChange);
+  private Consumer<String> stepListener = _ -> {};
   private long recordedTimeline;
   private boolean wasAccepted;
 
@@ -94,23 +105,21 @@ final class ValkeyConnection implements SinkConnection {
   }
 
   @Override
+  public void setClaimListener(Consumer<String> listener) {
+    stepListener = listener;
+  }
+
+  @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    ServerAddress address = options.shards().get(claim.shardIndex());
+    stepListener.accept("connecting to " + address);
     return session.runCall(
         client -> {
-          ServerChecks.identifyPrimary(client, options.shards().get(claim.shardIndex()));
-          if (claim.ownershipContext().isPresent()) {
-            new KeySpaceOwnership(client, options, claim).acquireKeySpace(initial);
-            if (initial.stream().noneMatch(VnodeProgress::isMissing)
-                && client.hlen(progressKey) == 0) {
-              new ShardListCheck(
-                      claim,
-                      options.shards().size(),
-                      new ValkeyShardRegistry(options, claim),
-                      ShardListCheck.isComparisonRequired(claim, wasAccepted))
-                  .registerSink();
-            }
-          }
-          for (List<VnodeProgress> part : Lists.partition(initial, SCRIPT_ITEM_COUNT)) {
+          ServerChecks.identifyPrimary(client, address);
+          List<VnodeProgress> starts =
+              claim.ownershipContext().isPresent() ? acquireKeySpace(client, initial) : initial;
+          stepListener.accept("writing its progress to " + address);
+          for (List<VnodeProgress> part : Lists.partition(starts, SCRIPT_ITEM_COUNT)) {
             List<String> arguments =
                 new ArrayList<>(
                     List.of(
@@ -158,12 +167,26 @@ final class ValkeyConnection implements SinkConnection {
         });
   }
 
+  /**
+   * A sink records itself before its first row, and every copy of a database has a prefix of the
+   * writes. So if only other writers have a record and progress, the keys are theirs.
+   */
   @Override
   public boolean hasRowsWithoutProgress() throws SinkException {
     return session.runCall(
-        client ->
-            ServerChecks.hasKeys(client, options.keySpace())
-                && !client.hexists(progressKey, "sequence_sum"));
+        client -> {
+          if (client.hexists(progressKey, SEQUENCE_SUM_FIELD)) {
+            return false;
+          }
+          List<RecordedWriter> writers = RecordedWriter.readWriters(client, options.keySpace());
+          boolean areKeysOfOtherWriters =
+              writers.stream().noneMatch(writer -> writer.getProgressKey().equals(progressKey))
+                  && writers.stream()
+                      .anyMatch(
+                          writer -> client.hexists(writer.getProgressKey(), SEQUENCE_SUM_FIELD));
+          return !areKeysOfOtherWriters
+              && ServerChecks.hasKeys(client, options.keySpace(), stepListener);
+        });
   }
 
   @Override
@@ -179,7 +202,8 @@ final class ValkeyConnection implements SinkConnection {
         client ->
             OptionalLong.of(
                 Long.parseLong(
-                    Objects.requireNonNullElse(client.hget(progressKey, "sequence_sum"), "0"))));
+                    Objects.requireNonNullElse(
+                        client.hget(progressKey, SEQUENCE_SUM_FIELD), "0"))));
   }
 
   @Override
@@ -207,9 +231,12 @@ final class ValkeyConnection implements SinkConnection {
     }
     session.runCall(
         client -> {
+          updateFilter.flushRows();
           Iterator<ProgressUpdate> remaining = updates.iterator();
-          while (remaining.hasNext()) {
-            commitNextVnodes(client, remaining);
+          try (Closeable _ = () -> commitScript.deleteStagedParts(client)) {
+            while (remaining.hasNext()) {
+              commitNextVnodes(client, remaining);
+            }
           }
           buffer.clearChanges();
           return true;
@@ -223,17 +250,49 @@ final class ValkeyConnection implements SinkConnection {
 
   @Override
   public void close() {
-    try (session) {
+    try (session;
+        updateFilter) {
       buffer.clearChanges();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
+  /** Runs the checks of a claim, and returns the progress to store where the server has none. */
+  private List<VnodeProgress> acquireKeySpace(Jedis client, List<VnodeProgress> initial)
+      throws SinkException, IOException {
+    boolean hasProgress = client.hexists(progressKey, SEQUENCE_SUM_FIELD);
+    if (!hasProgress && initial.stream().allMatch(VnodeProgress::isMissing)) {
+      // This claim cannot be accepted, and a record would mislead hasRowsWithoutProgress.
+      return initial;
+    }
+    SuccessionCheck succession = new SuccessionCheck(options, claim, wasAccepted, stepListener);
+    if (!hasProgress) {
+      succession.checkShards(client);
+    }
+    new KeySpaceOwnership(client, options, claim, stepListener).acquireKeySpace(initial);
+    if (initial.stream().noneMatch(VnodeProgress::isMissing) && client.hlen(progressKey) == 0) {
+      new ShardListCheck(
+              claim,
+              options.shards().size(),
+              new ValkeyShardRegistry(options, claim, stepListener),
+              ShardListCheck.isComparisonRequired(claim, wasAccepted))
+          .registerSink();
+    }
+    CountLayouts.registerLayouts(client, options);
+    return succession.limitStart(client, initial);
+  }
+
   private void addChanges(int rowCount, IntFunction<Change> changeByRow) throws SinkException {
     try {
       for (int row = 0; row < rowCount; row++) {
-        buffer.addChange(changeByRow.apply(row));
+        Change change = changeByRow.apply(row);
+        // An aggregate subtracts the first row of an update.
+        if (options.aggregation().isPresent()) {
+          buffer.addChange(change);
+        } else {
+          updateFilter.addRow(change);
+        }
       }
     } catch (IOException e) {
       throw new SinkException(
@@ -246,11 +305,11 @@ final class ValkeyConnection implements SinkConnection {
   private void commitNextVnodes(Jedis client, Iterator<ProgressUpdate> updates)
       throws IOException, SinkException {
     List<CommitScript.EntryUpdate> entries = new ArrayList<>();
-    List<Change> changes = new ArrayList<>();
-    long heapBytes = 0;
+    List<Integer> vnodes = new ArrayList<>();
+    ScriptChanges changes = new ScriptChanges(client, commitScript, filter, PART_HEAP_BYTES);
     while (updates.hasNext()
-        && Math.max(entries.size(), changes.size()) < SCRIPT_ITEM_COUNT
-        && heapBytes < SCRIPT_HEAP_BYTES) {
+        && Math.max(entries.size(), changes.getChangeCount()) < SCRIPT_ITEM_COUNT
+        && changes.getHeapBytes() < SCRIPT_HEAP_BYTES) {
       VnodeProgress next = updates.next().progress();
       VnodeProgress previous = progress.set(next.vnode() - claim.vnodes().start(), next);
       entries.add(
@@ -258,18 +317,14 @@ final class ValkeyConnection implements SinkConnection {
               Integer.toString(next.vnode()),
               formatEntry(next),
               next.nextSequence() - previous.nextSequence()));
-      for (Change change : buffer.readChanges(next.vnode())) {
-        changes.add(change);
-        heapBytes += change.estimateHeapBytes();
+      vnodes.add(next.vnode());
+      buffer.readChanges(next.vnode(), changes::addChange);
+    }
+    while (!changes.tryCommit(entries)) {
+      for (int vnode : vnodes) {
+        buffer.readChanges(vnode, changes::addChange);
       }
     }
-    ChangeFilter.Selection selection;
-    do {
-      selection =
-          filter == null || changes.isEmpty()
-              ? ChangeFilter.Selection.selectAll(changes)
-              : filter.selectChanges(client, changes);
-    } while (!commitScript.tryCommit(client, entries, selection));
   }
 
   private String formatEntry(VnodeProgress position) {

@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +37,7 @@ record ValkeyOptions(
     ValkeyOptions parsed =
         new ValkeyOptions(
             schema,
-            options.getList("url").stream().map(ServerAddress::parseUrl).toList(),
+            parseShards(options),
             new KeySpace(options.getString("key_prefix"), schema.key().size()),
             options.findAggregation(),
             KeyOrderOptions.parse(options, schema),
@@ -58,6 +57,10 @@ record ValkeyOptions(
     return parsed;
   }
 
+  static List<ServerAddress> parseShards(ConnectorOptions options) {
+    return options.getList("url").stream().map(ServerAddress::parseUrl).toList();
+  }
+
   /** Returns the indexes of the columns outside the key. The internal counts are the last. */
   int[] listValueIndexes() {
     return IntStream.range(0, schema.getColumnCount())
@@ -69,14 +72,16 @@ record ValkeyOptions(
     return aggregation.isPresent() && aggregation.get().columns().get(columnIndex).isInternal();
   }
 
+  List<String> listCountNames() {
+    return Arrays.stream(listValueIndexes())
+        .filter(this::isInternal)
+        .mapToObj(index -> schema.getColumn(index).name())
+        .toList();
+  }
+
   /** Returns the name of the hash that holds each group's internal counts. */
   String formatCountsKey() {
-    return keySpace.formatMetadataKey(
-        "counts",
-        Arrays.stream(listValueIndexes())
-            .filter(this::isInternal)
-            .mapToObj(index -> schema.getColumn(index).name())
-            .collect(Collectors.joining(",")));
+    return CountLayouts.formatCountsKey(keySpace, listCountNames());
   }
 
   private void validateOptions() {

@@ -13,10 +13,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import redis.clients.jedis.Jedis;
 
 /** Keeps the registrations of a {@link ShardListCheck} in two hashes of each server. */
-record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim)
+record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
     implements ShardListCheck.Registry {
   private static final String REGISTERED_KEY = KeySpace.RESERVED_PREFIX + "registrations";
   private static final String COMPLETE_KEY = KeySpace.RESERVED_PREFIX + "complete-registrations";
@@ -27,12 +28,14 @@ record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim)
     byte[] field = RecordedWriter.formatField(claim.sinkId(), options.keySpace()).getBytes(UTF_8);
     byte[] value =
         record.toBuilder().setTableName(options.keySpace().prefix()).build().toByteArray();
+    stepListener.accept("registering in " + options.shards().get(record.getShardIndex()));
     ValkeySession.runOnce(
         options, record.getShardIndex(), client -> client.hset(key, field, value));
   }
 
   @Override
   public ShardWriters readWriters(int shardIndex) throws SinkException {
+    stepListener.accept("reading the writers of " + options.shards().get(shardIndex));
     return ValkeySession.runOnce(options, shardIndex, this::readServer);
   }
 
@@ -59,11 +62,11 @@ record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim)
     List<WriterRecord> compared = new ArrayList<>();
     for (RecordedWriter writer : complete) {
       boolean hasEnded =
-          (writer.isListedIn(catalog) && !writer.isPresentIn(catalog))
+          writer.hasEndedIn(catalog)
               || client.hexists(writer.getProgressKey(), KeySpaceOwnership.FENCED_FIELD);
       if (!hasEnded
           || (recordedFields.contains(writer.field())
-              && ServerChecks.hasKeys(client, writer.getKeySpace()))) {
+              && ServerChecks.hasKeys(client, writer.getKeySpace(), stepListener))) {
         compared.add(writer.record());
       }
     }

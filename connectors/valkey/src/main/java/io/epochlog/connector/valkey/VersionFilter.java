@@ -3,30 +3,31 @@ package io.epochlog.connector.valkey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.KeyChange;
 import io.epochlog.connector.sql.KeyHistory;
-import io.epochlog.connector.sql.KeyOrderOptions;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.Response;
+import redis.clients.jedis.params.ScanParams;
+import redis.clients.jedis.resps.ScanResult;
 
 /**
  * Passes only the changes that {@code version_column} shows to be a key's newest. A key's state is
@@ -36,23 +37,55 @@ import redis.clients.jedis.Response;
  */
 record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyOrderRule> rules)
     implements ChangeFilter {
-  private record KeyInVnode(ByteString key, int vnode) {}
+  private static final int TAG_BYTES = Long.BYTES;
 
-  @Override
-  public String getStatesKey() {
-    return options.keySpace().formatMetadataKey("versions", getVersionColumn().name());
+  static String formatStatesKey(ValkeyOptions options) {
+    return options
+        .keySpace()
+        .formatMetadataKey(
+            "versions", options.schema().getColumn(options.keyOrder().versionIndex()).name());
+  }
+
+  /** Returns whether the state of some key of the key space says that it has a hash. */
+  static boolean hasUndeletedKey(Jedis client, ValkeyOptions options, Consumer<String> stepListener)
+      throws SinkException {
+    String statesKey = formatStatesKey(options);
+    ScanResult<Map.Entry<byte[], byte[]>> page = null;
+    do {
+      stepListener.accept("scanning " + statesKey);
+      page =
+          client.hscan(
+              statesKey.getBytes(UTF_8),
+              page == null ? ScanParams.SCAN_POINTER_START_BINARY : page.getCursorAsBytes(),
+              new ScanParams().count(ServerChecks.SCAN_KEY_COUNT));
+      for (Map.Entry<byte[], byte[]> entry : page.getResult()) {
+        KeyChange newest = decodeState(options, ByteString.copyFrom(entry.getValue())).findNewest();
+        if (options.keySpace().containsKey(entry.getKey())
+            && newest != null
+            && newest.kind() == KeyChange.Kind.UPSERT) {
+          return true;
+        }
+      }
+    } while (!page.isCompleteIteration());
+    return false;
   }
 
   @Override
-  public Selection selectChanges(Jedis client, List<Change> changes) throws SinkException {
+  public String getStatesKey() {
+    return formatStatesKey(options);
+  }
+
+  @Override
+  public Selection selectChanges(Jedis client, List<Change> changes, KeyStates states)
+      throws SinkException {
     Selection selection =
-        new Selection(new ArrayList<>(), readStates(client, changes), new HashMap<>(), List.of());
+        new Selection(new ArrayList<>(), states.statesByKey(), new HashMap<>(), List.of());
     ByteString logTag =
         ByteString.copyFrom(
-            Hashing.sha256().hashString(logId.toString(), UTF_8).asBytes(), 0, Long.BYTES);
-    Map<ByteString, KeyHistory> histories = readHistories(client, selection.storedStates(), logTag);
+            Hashing.sha256().hashString(logId.toString(), UTF_8).asBytes(), 0, TAG_BYTES);
+    Map<ByteString, KeyHistory> histories = readHistories(client, states, logTag);
     List<Change> unorderedChanges = new ArrayList<>();
-    for (Change change : pairUpdates(changes)) {
+    for (Change change : changes) {
       KeyChange.Order order =
           requireNonNull(histories.get(change.key())).addChange(describeChange(change));
       if (order != KeyChange.Order.OLDER) {
@@ -75,76 +108,94 @@ record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyO
     return selection;
   }
 
-  /** Drops each UPDATE_BEFORE whose key's next row in its vnode is an UPDATE_AFTER. */
-  private static List<Change> pairUpdates(List<Change> changes) {
-    Map<KeyInVnode, Operation> nextOperations = new HashMap<>();
-    List<Change> remaining = new ArrayList<>();
-    for (Change change : changes.reversed()) {
-      Operation next =
-          nextOperations.put(new KeyInVnode(change.key(), change.vnode()), change.operation());
-      if (change.operation() != Operation.UPDATE_BEFORE || next != Operation.UPDATE_AFTER) {
-        remaining.add(change);
+  /**
+   * A state counts only as far as the key's hash agrees with it, because a sink without this
+   * version column, or another client, may have changed the hash since.
+   */
+  private Map<ByteString, KeyHistory> readHistories(
+      Jedis client, KeyStates states, ByteString logTag) throws SinkException {
+    Map<ByteString, Response<byte[]>> visibleVersions = new HashMap<>();
+    byte[] field = getVersionColumn().name().getBytes(UTF_8);
+    try (Pipeline pipeline = client.pipelined()) {
+      for (ByteString key : Sets.difference(states.statesByKey().keySet(), states.stagedKeys())) {
+        visibleVersions.put(key, pipeline.hget(key.toByteArray(), field));
       }
     }
-    return remaining.reversed();
+    KeyOrderRule rule = rules == null ? null : rules.get();
+    Map<ByteString, KeyHistory> histories = new HashMap<>();
+    for (Map.Entry<ByteString, ByteString> entry : states.statesByKey().entrySet()) {
+      KeyHistory history = decodeState(options, entry.getValue());
+      Response<byte[]> response = visibleVersions.get(entry.getKey());
+      if (response != null) {
+        BigDecimal visibleVersion = response.get() == null ? null : parseVersion(response.get());
+        history =
+            entry.getValue().startsWith(logTag)
+                ? verifyHistory(history, visibleVersion)
+                : adoptHistory(history, visibleVersion);
+      }
+      history.setRule(rule);
+      histories.put(entry.getKey(), history);
+    }
+    return histories;
+  }
+
+  private KeyHistory verifyHistory(KeyHistory history, @Nullable BigDecimal visibleVersion)
+      throws SinkException {
+    KeyChange newest = history.findNewest();
+    if (newest == null) {
+      return adoptHistory(history, visibleVersion);
+    }
+    boolean isVisible = newest.kind() == KeyChange.Kind.UPSERT;
+    if (visibleVersion == null) {
+      return isVisible ? decodeHistory(options, ByteString.EMPTY) : history;
+    }
+    return isVisible && visibleVersion.compareTo(requireNonNull(newest.version())) == 0
+        ? history
+        : createHistory(newest.vnode(), newest.epoch(), visibleVersion);
   }
 
   /**
    * A key that this log has not written last starts from the version in its hash, or from its
    * deleted version.
    */
-  private Map<ByteString, KeyHistory> readHistories(
-      Jedis client, Map<ByteString, ByteString> states, ByteString logTag) throws SinkException {
-    Map<ByteString, Response<byte[]>> visibleVersions = new HashMap<>();
-    try (Pipeline pipeline = client.pipelined()) {
-      states.forEach(
-          (key, state) -> {
-            if (!state.startsWith(logTag)) {
-              visibleVersions.put(
-                  key, pipeline.hget(key.toByteArray(), getVersionColumn().name().getBytes(UTF_8)));
-            }
-          });
+  private KeyHistory adoptHistory(KeyHistory history, @Nullable BigDecimal visibleVersion)
+      throws SinkException {
+    if (visibleVersion != null) {
+      return createHistory(VnodeRange.MAX_VNODE_COUNT, -1, visibleVersion);
     }
-    KeyOrderRule rule = rules == null ? null : rules.get();
-    Map<ByteString, KeyHistory> histories = new HashMap<>();
-    for (Map.Entry<ByteString, ByteString> entry : states.entrySet()) {
-      ByteString encoded =
-          entry.getValue().substring(Math.min(logTag.size(), entry.getValue().size()));
-      Response<byte[]> visibleVersion = visibleVersions.get(entry.getKey());
-      try {
-        KeyHistory history =
-            visibleVersion == null
-                ? new KeyHistory(encoded, options.keyOrder())
-                : adoptHistory(encoded, visibleVersion.get());
-        history.setRule(rule);
-        histories.put(entry.getKey(), history);
-      } catch (SQLException e) {
-        throw new SinkException(
-            SinkException.Kind.REJECTED, getStatesKey() + ": " + e.getMessage(), e);
-      }
+    KeyHistory deleted =
+        decodeHistory(
+            options,
+            options.keyOrder().forgetsDeletedKeys()
+                ? ByteString.EMPTY
+                : ByteString.copyFrom(history.encodeDeletedVersion()));
+    if (options.keyOrder().deletedKeys().isEmpty() && deleted.findNewest() != null) {
+      throw createRejection(
+          "has a version at which another job deleted a row's key; set deleted_keys with job update, to keep if such deletes still apply, and otherwise to forget");
     }
-    return histories;
+    return deleted;
   }
 
-  private KeyHistory adoptHistory(ByteString encoded, byte @Nullable [] visibleVersion)
-      throws SQLException, SinkException {
-    KeyOrderOptions keyOrder = options.keyOrder();
-    KeyHistory history = new KeyHistory(ByteString.EMPTY, keyOrder);
-    if (visibleVersion == null && !keyOrder.forgetsDeletedKeys()) {
-      byte[] deleted =
-          new KeyHistory(encoded, keyOrder, /* isOtherJob= */ true).encodeDeletedVersion();
-      if (keyOrder.deletedKeys().isEmpty() && !Arrays.equals(deleted, history.encodeChanges())) {
-        throw createRejection(
-            "has a version at which another job deleted a row's key; set deleted_keys with job update, to keep if such deletes still apply, and otherwise to forget");
-      }
-      return new KeyHistory(ByteString.copyFrom(deleted), keyOrder);
-    }
-    if (visibleVersion != null) {
-      history.addChange(
-          new KeyChange(
-              KeyChange.Kind.UPSERT, VnodeRange.MAX_VNODE_COUNT, -1, parseVersion(visibleVersion)));
-    }
+  private KeyHistory createHistory(int vnode, long epoch, BigDecimal version) throws SinkException {
+    KeyHistory history = decodeHistory(options, ByteString.EMPTY);
+    history.addChange(new KeyChange(KeyChange.Kind.UPSERT, vnode, epoch, version));
     return history;
+  }
+
+  private static KeyHistory decodeState(ValkeyOptions options, ByteString state)
+      throws SinkException {
+    return decodeHistory(options, state.substring(Math.min(TAG_BYTES, state.size())));
+  }
+
+  /** The name of the states' hash identifies the version column, at whatever index. */
+  private static KeyHistory decodeHistory(ValkeyOptions options, ByteString encoded)
+      throws SinkException {
+    try {
+      return new KeyHistory(encoded, options.keyOrder(), /* isOtherJob= */ true);
+    } catch (SQLException e) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED, formatStatesKey(options) + ": " + e.getMessage(), e);
+    }
   }
 
   private KeyChange describeChange(Change change) throws SinkException {

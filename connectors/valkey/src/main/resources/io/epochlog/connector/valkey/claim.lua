@@ -36,7 +36,11 @@ for _, command in ipairs({'HINCRBY', 'HSET', 'HDEL'}) do
     return redis.error_reply('NOPERM the user may not run ' .. command .. ' on ' .. KEYS[1])
   end
 end
-for token in pairs(previous_tokens) do redis.call('HDEL', KEYS[1], 'owner:' .. token) end
+for token in pairs(previous_tokens) do
+  redis.call('HDEL', KEYS[1], 'owner:' .. token)
+  -- The parts of a commit that was interrupted.
+  redis.pcall('UNLINK', KEYS[1] .. ':staged:' .. token)
+end
 redis.call('HSET', KEYS[1], unpack(fields))
 for _, sequence in ipairs(initial_sequences) do
   redis.call('HINCRBY', KEYS[1], 'sequence_sum', sequence)

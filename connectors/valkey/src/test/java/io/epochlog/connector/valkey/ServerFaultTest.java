@@ -3,8 +3,10 @@ package io.epochlog.connector.valkey;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -17,12 +19,15 @@ import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.ValkeyServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
 
 class ServerFaultTest extends ValkeyFixture {
   private static final Schema SCHEMA = createSchema("int64");
@@ -99,6 +104,29 @@ class ServerFaultTest extends ValkeyFixture {
     openClient().configSet(setting, value);
     assertFailure(REJECTED, setting, this::openSumDriver);
     assertFailure(REJECTED, setting, running.getConnection()::identifyStore);
+  }
+
+  @Test
+  void retriesWhileTheServerLoadsItsFile() throws Exception {
+    try (ValkeyServer loading =
+            new ValkeyServer(
+                product, directory.resolve("loading"), "--enable-debug-command", "yes");
+        Jedis client = loading.openClient();
+        Jedis loader = loading.openClient()) {
+      try (Pipeline pipeline = client.pipelined()) {
+        IntStream.range(0, 100_000).forEach(index -> pipeline.set("other:" + index, ""));
+      }
+      // The server answers other clients after every 1,024 commands, and needs 100 s for all.
+      client.configSet("key-load-delay", "1000");
+      loader.getConnection().sendCommand(() -> "DEBUG".getBytes(UTF_8), "LOADAOF");
+      loader.getConnection().getMany(0);
+      await().atMost(Duration.ofSeconds(50)).until(() -> client.info().contains("\nloading:1"));
+
+      assertFailure(
+          RETRYABLE,
+          "is loading",
+          () -> openDriver(createUpsertOptions().withOption("url", loading.getUrl()), SCHEMA));
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochlog.connector.valkey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.core.schema.Column;
@@ -14,6 +15,7 @@ import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkLifecycleContract;
 import io.epochlog.testing.TargetChecksContract;
 import io.epochlog.testing.TargetInspectionContract;
+import io.epochlog.testing.UpdatePairingContract;
 import io.epochlog.testing.ValkeyServer;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -21,15 +23,22 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Response;
 
 /** Runs the sink contract in mode upsert. */
 class ValkeySinkTest extends SinkContract
@@ -37,7 +46,8 @@ class ValkeySinkTest extends SinkContract
         FailoverContract,
         SinkLifecycleContract,
         TargetChecksContract,
-        TargetInspectionContract {
+        TargetInspectionContract,
+        UpdatePairingContract {
   @TempDir Path directory;
   @AutoClose @Nullable ValkeyServer replica;
   @AutoClose private ValkeyServer server;
@@ -69,6 +79,31 @@ class ValkeySinkTest extends SinkContract
   @Override
   public void assertIds(List<Long> ids) throws Exception {
     assertThat(readIds()).isEqualTo(ids);
+  }
+
+  @Override
+  public Sink createUpsertSink() {
+    return createSink(SCHEMA);
+  }
+
+  @Override
+  public void watchDeletes(int keyCount) {
+    try (Jedis client = server.openClient();
+        Pipeline pipeline = client.pipelined()) {
+      IntStream.range(0, keyCount).forEach(id -> pipeline.hset("card:" + id, "other_field", ""));
+    }
+  }
+
+  @Override
+  public Set<Long> readDeletedIds(int keyCount) {
+    Set<Long> ids = LongStream.range(0, keyCount).boxed().collect(Collectors.toSet());
+    ids.removeAll(readField("other_field").keySet());
+    return ids;
+  }
+
+  @Override
+  public Map<Long, String> readNamesById() {
+    return readField("name");
   }
 
   @Override
@@ -111,6 +146,21 @@ class ValkeySinkTest extends SinkContract
   @Override
   protected AutoCloseable createBackup() throws IOException {
     return server.createRestorePoint();
+  }
+
+  private Map<Long, String> readField(String field) {
+    Map<Long, Response<String>> responses = new HashMap<>();
+    try (Jedis client = server.openClient()) {
+      Set<String> keys = client.keys("card:*");
+      try (Pipeline pipeline = client.pipelined()) {
+        keys.forEach(
+            key ->
+                responses.put(
+                    Long.valueOf(key.substring("card:".length())), pipeline.hget(key, field)));
+      }
+    }
+    responses.values().removeIf(response -> response.get() == null);
+    return Maps.transformValues(responses, Response::get);
   }
 
   private static Object parseValue(ColumnType type, byte[] value) {

@@ -1,0 +1,299 @@
+package io.epochlog.connector.valkey;
+
+import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ReplacementKind;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.row.Operation;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryColumn;
+import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.testing.FakeCatalog;
+import io.epochlog.testing.SinkDriver;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.Jedis;
+
+/** A sink's metadata after a replacement, a change of options, an emptied target or a loss. */
+class SuccessionTest extends ValkeyFixture {
+  private static final Schema SCHEMA = createSchema("int64");
+  private static final StoreIdentity ACCEPTED_STORE = new StoreIdentity("valkey", 1, "", "", "");
+
+  private final FakeCatalog catalog = new FakeCatalog();
+
+  @Test
+  void keepsVersionsAndDeletesWhenTheVersionColumnMoves() throws Exception {
+    openDriver(createVersionedOptions(), SCHEMA)
+        .addRow(0, "a", 9)
+        .addChange(Operation.DELETE, 0, "b", 9)
+        .commitRows();
+
+    openDriver(createVersionedOptions(), createKeyedSchema(1, "id", "added", "v0"))
+        .addRow(0, "a", 1, 5)
+        .addRow(0, "b", 1, 5)
+        .commitRows();
+
+    assertThat(openClient().hget("card:a", "v0")).isEqualTo("9");
+    assertThat(openClient().exists("card:b")).isFalse();
+  }
+
+  @Test
+  void comparesWithVersionsThatWereWrittenWithoutTheOption() throws Exception {
+    openDriver(createVersionedOptions(), SCHEMA)
+        .addRow(0, "raised", 1)
+        .addRow(0, "lowered", 9)
+        .addChange(Operation.DELETE, 0, "created", 1)
+        .commitRows();
+    openDriver(createUpsertOptions(), SCHEMA)
+        .addRow(0, "raised", 9)
+        .addRow(0, "lowered", 1)
+        .addRow(0, "created", 9)
+        .commitRows();
+
+    SinkDriver driver = openDriver(createVersionedOptions(), SCHEMA);
+    List<String> keys = List.of("raised", "lowered", "created");
+    keys.forEach(key -> driver.addRow(0, key, 5));
+    driver.commitRows();
+
+    assertThat(keys)
+        .map(key -> openClient().hget("card:" + key, "v0"))
+        .containsExactly("9", "5", "9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgetsVersionsAfterSomeoneHasEmptiedTheTarget(boolean allowsReplay) throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createVersionedOptions());
+    claimVnodes(job.createDriver(0))
+        .addRow(0, "a", 9)
+        .addChange(Operation.DELETE, 0, "b", 9)
+        .commitRows();
+    job.removeSink();
+    openClient().del("card:a");
+
+    job.addSink(createVersionedOptions());
+    if (allowsReplay) {
+      job.allowReplay();
+    }
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 5).addRow(0, "b", 5).commitRows();
+
+    assertThat(openClient().keys("card:*")).containsExactlyInAnyOrder("card:a", "card:b");
+  }
+
+  @Test
+  void keepsTheDeletesOfASinkThatHasDeletedEveryKey() throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createVersionedOptions());
+    claimVnodes(job.createDriver(0)).addChange(Operation.DELETE, 0, "a", 9).commitRows();
+
+    job.replaceSink(createVersionedOptions(), ReplacementKind.REPLACED);
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 5).commitRows();
+
+    assertThat(openClient().exists("card:a")).isFalse();
+  }
+
+  @Test
+  void deletesOnlyTheCountsOfItsOwnKeySpace() throws Exception {
+    Schema byCard = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    Schema byHour = createKeyedSchema(2, "id", "hour", "total", "_row_count", "_count_total");
+    SinkDriver cards =
+        claimVnodes(catalog.submitJob(byCard, "a").addSink(createSums(byCard)).createDriver(0));
+    cards.addRow(0, "x:y", 0, 1, 1).commitRows();
+    FakeCatalog.FakeJob hours = catalog.submitJob(byHour, "a").addSink(createSums(byHour));
+    claimVnodes(hours.createDriver(0)).addRow(0, "x", 1, 5, 1, 1).commitRows();
+    hours.removeSink();
+    openClient().del("card:x:1");
+
+    claimVnodes(hours.addSink(createSums(byHour)).createDriver(0))
+        .addRow(0, "x", 1, null, 1, 0)
+        .commitRows();
+    cards.addRow(0, "x:y", null, 1, 0).commitRows();
+
+    assertThat(openClient().hget("card:x\\:y", "total")).isEqualTo("0");
+    assertThat(openClient().hget("card:x:1", "total")).isNull();
+  }
+
+  @Test
+  void continuesTheCountsOfASinkWithOtherSums() throws Exception {
+    Schema first = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    Schema second =
+        createKeyedSchema(1, "id", "fees", "total", "_row_count", "_count_fees", "_count_total");
+    SinkDriver earlier =
+        claimVnodes(catalog.submitJob(first, "a").addSink(createSums(first)).createDriver(0));
+    earlier.addRow(0, "zero", 0, 1, 1).addRow(0, "null", 5, 1, 1).commitRows();
+    // Release 0.4.0 has no registry.
+    openClient().del(CountLayouts.formatRegistryKey(new KeySpace("card:", 1)));
+
+    claimVnodes(catalog.submitJob(second, "b").addSink(createSums(second)).createDriver(0))
+        .addRow(0, "zero", null, null, 1, 0, 0)
+        .addChange(Operation.UPDATE_BEFORE, 0, "null", null, 5, 1, 0, 1)
+        .addChange(Operation.UPDATE_AFTER, 0, "null", null, null, 1, 0, 0)
+        .addRow(0, "later", null, 0, 1, 0, 1)
+        .commitRows();
+    earlier.addRow(0, "later", null, 1, 0).commitRows();
+
+    assertThat(List.of("zero", "null", "later"))
+        .map(key -> openClient().hget("card:" + key, "total"))
+        .containsExactly("0", null, "0");
+  }
+
+  @Test
+  void startsAReplacementAtTheProgressThatTheServerHasOfItsPredecessor() throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
+    SinkDriver first = claimVnodes(job.createDriver(0));
+    first.addRow(0, "a", 1).commitRows();
+    AutoCloseable restorePoint = server.createRestorePoint();
+    first.addRow(0, "b", 1).commitRows();
+    job.replaceSink(createUpsertOptions(), ReplacementKind.REPLACED);
+    assertThat(claimFromSequence(job, StoreIdentity.UNKNOWN, 2)).isEqualTo(2);
+
+    restorePoint.close();
+    assertThat(claimFromSequence(job, ACCEPTED_STORE, 2)).isEqualTo(1);
+
+    openClient().flushAll();
+    assertThat(claimFromSequence(job, ACCEPTED_STORE, 2)).isZero();
+  }
+
+  @Test
+  void startsAReplacementInAnEmptyServerAtANewAddress() throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 1).commitRows();
+
+    job.replaceSink(createShardedOptions(1), ReplacementKind.REPLACED);
+
+    assertThat(claimFromSequence(job, StoreIdentity.UNKNOWN, 1)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACED", "REMOVED"})
+  void stopsEveryShardOfASuccessorWithOtherShardsAtNewAddresses(ReplacementKind kind)
+      throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createShardedOptions(0, 1));
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 1).commitRows();
+    claimVnodes(job.createDriver(1)).addRow(2, "b", 1).commitRows();
+    openClient().swapDB(0, 2);
+    openClient().swapDB(1, 3);
+
+    job.replaceSink(createShardedOptions(3, 2), kind);
+    assertFailure(REJECTED, "holds shard 1 of 2", () -> claimVnodes(job.createDriver(0)));
+    job.updateSink(createShardedOptions(2, 3, 4));
+    assertFailure(REJECTED, "--rows-moved", () -> claimVnodes(job.createDriver(2)));
+
+    job.updateSink(createShardedOptions(2, 3));
+    assertThat(claimFromSequence(job, StoreIdentity.UNKNOWN, 1)).isOne();
+    job.replaceSink(createShardedOptions(2, 3, 4), kind);
+    job.declareRowsMoved();
+    claimVnodes(job.createDriver(2));
+  }
+
+  @Test
+  void takesTheKeysOfAnotherJobForItsOwnOnlyIfMetadataWasDeleted() throws Exception {
+    FakeCatalog.FakeJob first = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
+    claimVnodes(first.createDriver(0)).addRow(0, "a", 1).commitRows();
+    AutoCloseable restorePoint = server.createRestorePoint();
+    FakeCatalog.FakeJob second = catalog.submitJob(SCHEMA, "b").addSink(createUpsertOptions());
+    claimVnodes(second.createDriver(0)).addRow(0, "b", 1).commitRows();
+
+    restorePoint.close();
+    assertThat(List.of(second, second)).noneMatch(this::hasRowsWithoutProgress);
+
+    claimVnodes(second.createDriver(0)).addRow(0, "b", 1).commitRows();
+    Jedis client = openClient();
+    client.keys("epochlog:progress:*").forEach(client::del);
+    assertThat(List.of(first, second)).allMatch(this::hasRowsWithoutProgress);
+    client.keys("epochlog:*").forEach(client::del);
+    assertThat(List.of(first, second, first)).allMatch(this::hasRowsWithoutProgress);
+  }
+
+  @Test
+  void scansOnceForAllEndedSinksAndReportsEachPage() throws Exception {
+    Jedis client = openClient();
+    client.eval("for index = 1, 20000 do redis.call('SET', 'other:' .. index, '') end");
+    List<FakeCatalog.FakeJob> jobs = new ArrayList<>();
+    for (String splitId : List.of("a", "b", "c")) {
+      jobs.add(catalog.submitJob(SCHEMA, splitId).addSink(createUpsertOptions()));
+      claimVnodes(jobs.getLast().createDriver(0));
+    }
+    jobs.forEach(FakeCatalog.FakeJob::dropJob);
+    SinkDriver driver =
+        catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions()).createDriver(0);
+    List<String> steps = new ArrayList<>();
+    driver.getConnection().setClaimListener(steps::add);
+
+    claimVnodes(driver);
+
+    assertThat(steps).filteredOn(step -> step.startsWith("scanning")).hasSizeBetween(15, 30);
+  }
+
+  private boolean hasRowsWithoutProgress(FakeCatalog.FakeJob job) {
+    try (SinkDriver driver = job.createDriver(0)) {
+      SinkConnection connection = driver.getConnection();
+      connection.claimVnodes(IntStream.range(0, 4).mapToObj(VnodeProgress::createMissing).toList());
+      return connection.hasRowsWithoutProgress();
+    } catch (SinkException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /** Returns the sequence at which vnode 0 continues, if the sink starts there at {@code start}. */
+  private static long claimFromSequence(FakeCatalog.FakeJob job, StoreIdentity recorded, long start)
+      throws SinkException {
+    try (SinkDriver driver = job.createDriver(0)) {
+      driver.getConnection().setRecordedStore(recorded);
+      return driver.claimVnodesFrom(vnode -> vnode == 0 ? start : 0).getFirst().nextSequence();
+    }
+  }
+
+  private ConnectorOptions createVersionedOptions() {
+    return createUpsertOptions().withOption("version_column", "v0");
+  }
+
+  private ConnectorOptions createShardedOptions(int... databases) {
+    return createUpsertOptions()
+        .withOption(
+            "url",
+            Arrays.stream(databases)
+                .mapToObj(index -> server.getUrl() + "/" + index)
+                .toArray(String[]::new));
+  }
+
+  /** The column {@code id} is a string, and the others are integers. */
+  private static Schema createKeyedSchema(int keyCount, String... names) {
+    return new Schema(
+        Arrays.stream(names)
+            .map(name -> new Column(name, ColumnType.parse(name.equals("id") ? "string" : "int64")))
+            .toList(),
+        List.of(names).subList(0, keyCount));
+  }
+
+  /** Plans a nullable sum for each column outside the key that is no internal count. */
+  private ConnectorOptions createSums(Schema schema) {
+    QueryPlan.Builder plan = QueryPlan.newBuilder();
+    plan.getGroupingBuilder().setAcceptsRetractions(true);
+    for (Column column : schema.columns()) {
+      QueryColumn.Builder planned = plan.addColumnsBuilder().setName(column.name());
+      if (column.name().startsWith("_")) {
+        planned.setAggregate(QueryColumn.Aggregate.COUNT).setInternal(true);
+      } else if (!schema.key().contains(column.name())) {
+        planned
+            .setAggregate(QueryColumn.Aggregate.SUM)
+            .getSumCountsBuilder()
+            .setRowCountIndex(schema.findColumnIndex("_row_count"))
+            .setValueCountIndex(schema.findColumnIndex("_count_" + column.name()));
+      }
+    }
+    return createOptions(server.getUrl()).withQuery(plan.build());
+  }
+}

@@ -1,0 +1,13 @@
+# One Valkey sink deleted or missed another's internal counts
+
+**Symptom.** An independent model tester of the Valkey sink rebuilt an hourly sink beside one by card, with the same prefix. All 200 sums by card then confused null and zero. So did a replacement with a further sum.
+
+**Cause.** The hash of counts is named by the prefix and the list of counts. Key spaces with other columns shared it, and another list started from zero.
+
+**Fix.** A takeover deletes only the entries of its own key space if the prefix has another. Counts are additive, so a script adds up a count over all hashes that have it, which a registry lists. That also repairs the counts of an earlier replacement, as each group changes.
+
+**Not chosen.** Refusing such a replacement refuses ordinary use. New names for the hashes would discard the stored counts.
+
+**Cost.** One `HGETALL` for each script with counts, and one `HGET` for each key and further list. Deleting from a shared hash blocks the server once for its length. Not measured.
+
+**Test.** `SuccessionTest.deletesOnlyTheCountsOfItsOwnKeySpace`, `continuesTheCountsOfASinkWithOtherSums`
