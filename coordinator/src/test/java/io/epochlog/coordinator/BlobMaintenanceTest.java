@@ -1,8 +1,12 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandBatch;
+import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.DropJobRequest;
@@ -235,7 +239,20 @@ class BlobMaintenanceTest {
     assertThat(coordinator.getJob().getLastError())
         .contains("holds blob 999, which is newer than the metadata");
 
-    dropJob();
+    assertThatThrownBy(this::dropJob).hasMessageContaining("have lost checkpoints");
+    // A drop that was proposed just before the detection is still applied.
+    Command.Builder drop = Command.newBuilder();
+    drop.getDropJobBuilder().setJobName("job").setDiscardUndelivered(true);
+    coordinator
+        .getLog()
+        .appendCommand(
+            CommandBatch.newBuilder()
+                .setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION)
+                .addCommands(drop)
+                .build()
+                .toByteArray());
+    coordinator.runFor(Duration.ofSeconds(1));
+    assertThat(coordinator.getState().getBlobs().isDeleted(blob.getBlobId())).isTrue();
     assertThat(coordinator.getBlobReply(holders.getFirst()).getDeleteBlobIdsList()).isEmpty();
   }
 

@@ -1,15 +1,19 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import com.google.common.collect.Lists;
+import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CheckpointWatermark;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReportBlobNodesRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
@@ -19,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
@@ -294,5 +299,103 @@ class MetadataLossTest {
                       .addNodeStatuses(status)));
       coordinator.runFor(Duration.ofMillis(500));
     }
+  }
+
+  /** The rolled-back history has overtaken the node's epoch, log index and blob ids. */
+  @Test
+  void noticesAnotherCheckpointOfAReusedEpoch() {
+    coordinator.runFor(Duration.ofMillis(200));
+    CheckpointWatermark watermark = coordinator.getBlobReply(holderId).getCheckpointWatermark();
+    coordinator.commitBlob(100);
+    coordinator.getHeartbeat(holderId).setCheckpointWatermark(watermark);
+    coordinator.runFor(Duration.ofMillis(200));
+    assertThat(coordinator.getJob().getLastError()).isEmpty();
+
+    coordinator
+        .getHeartbeat(holderId)
+        .setCheckpointWatermark(
+            watermark.toBuilder().setFingerprint(watermark.getFingerprint() + 1));
+    coordinator.runFor(Duration.ofMillis(200));
+
+    assertThat(coordinator.getJob().getLastError()).contains("checkpoint 1 of job job");
+  }
+
+  @Test
+  void noticesACheckpointOfALostJobButNotOfADroppedOne() {
+    coordinator.runFor(Duration.ofMillis(200));
+    CheckpointWatermark watermark = coordinator.getBlobReply(holderId).getCheckpointWatermark();
+    coordinator.getHeartbeat(holderId).setCheckpointWatermark(watermark);
+    Request.Builder drop = Request.newBuilder();
+    drop.getDropJobBuilder().setJobName("job").setDiscardUndelivered(true).setDiscardRetained(true);
+    coordinator.call(drop);
+    coordinator.runFor(Duration.ofMillis(200));
+    assertThat(coordinator.getState().getBlobs().getLossEvidence()).isEmpty();
+
+    coordinator.getHeartbeat(holderId).setCheckpointWatermark(watermark.toBuilder().setLogId("x"));
+    coordinator.runFor(Duration.ofMillis(200));
+
+    assertThat(coordinator.getState().getBlobs().getLossEvidence()).contains("of log x");
+  }
+
+  @Test
+  void newLeaderSavesNoCheckpointBeforeItHearsFromABlobNode() {
+    coordinator.runWithoutHeartbeats(
+        NODE_IDS,
+        () -> {
+          coordinator.getLog().startTerm();
+          coordinator.restartLeadership();
+          coordinator.runFor(Duration.ofMillis(200));
+          coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
+          coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
+          assertThat(coordinator.getState().getJob("job").getCommittedEpoch().value()).isOne();
+          assertThatThrownBy(() -> sendEmptyRequest(Request.BodyCase.COMMIT_CUTS))
+              .hasMessageContaining("has heard from no blob node");
+        });
+    coordinator.runFor(Duration.ofMillis(300));
+
+    assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "OPEN_WRITER",
+        "STAGE_CUT",
+        "PREPARE_CHECKPOINT",
+        "COMMIT_CUTS",
+        "OPEN_READER",
+        "REPORT_READER",
+        "POLL_LOG",
+        "DROP_JOB"
+      })
+  void confirmsAndDeliversNothingDuringALoss(Request.BodyCase kind) {
+    coordinator.getHeartbeat(holderId).setHighestBlobId(999);
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThatThrownBy(() -> sendEmptyRequest(kind)).hasMessageContaining("have lost checkpoints");
+    assertThat(coordinator.getAssignments("worker-0").getWritersList()).isEmpty();
+  }
+
+  @Test
+  void adoptsAReplicaThatLostCommandsHaveMoved() {
+    List<String> recordedIds = Lists.transform(savedBlob.getReplicasList(), Replica::getNodeId);
+    recordedIds.forEach(coordinator::stopNode);
+    coordinator.restartLeadership();
+    coordinator
+        .addBlobNode("blob-4")
+        .addReplicasBuilder()
+        .setBlobId(savedBlob.getBlobId())
+        .setLength(100);
+    coordinator.runFor(Duration.ofSeconds(8));
+
+    assertThat(coordinator.getState().getBlobs().findBlob(savedBlob.getBlobId()).getNodeIdsList())
+        .contains("blob-4");
+    assertThat(coordinator.getStatus().getUnavailableBlobs()).isZero();
+  }
+
+  private void sendEmptyRequest(Request.BodyCase kind) {
+    FieldDescriptor field = Request.getDescriptor().findFieldByNumber(kind.getNumber());
+    Request.Builder request = Request.newBuilder();
+    coordinator.call(request.setField(field, request.getField(field)));
   }
 }

@@ -15,6 +15,7 @@ import io.epochlog.simulation.model.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -115,7 +116,7 @@ final class RecoveryCheck {
         .forEach(host -> admin.setDraining(host, false));
   }
 
-  private String describeUnsavedRows() {
+  String describeUnsavedRows() {
     for (SimulatedJob job : world.getJobs()) {
       removeLimits(job, minCapBytes);
     }
@@ -160,14 +161,17 @@ final class RecoveryCheck {
   }
 
   private String describeUndeliveredRows() {
-    for (SimulatedJob job : world.getJobs()) {
-      for (SimulatedSink sink : job.getActiveSinks()) {
-        for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
-          if (!output.hasCommitted(sink, vnode, Long.MAX_VALUE)) {
-            return "%s of %s lacks rows of vnode %d"
-                .formatted(sink.getName(), job.getName(), vnode);
-          }
-        }
+    return world.getJobs().stream()
+        .flatMap(job -> job.getActiveSinks().stream())
+        .map(this::describeUndeliveredRows)
+        .collect(Collectors.joining());
+  }
+
+  String describeUndeliveredRows(SimulatedSink sink) {
+    for (int vnode = 0; vnode < sink.getJob().getVnodeCount(); vnode++) {
+      if (!output.hasCommitted(sink, vnode, Long.MAX_VALUE)) {
+        return "%s of %s lacks rows of vnode %d. "
+            .formatted(sink.getName(), sink.getJob().getName(), vnode);
       }
     }
     return "";

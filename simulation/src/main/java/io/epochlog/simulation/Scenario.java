@@ -28,6 +28,7 @@ enum Scenario {
   ORDER_BARRIERS(FaultModel.ORDER_BARRIERS, false),
   CONSUMER(FaultModel.CONSUMER, false),
   CONSUMER_BARRIERS(FaultModel.CONSUMER_BARRIERS, false),
+  ROLLBACK(FaultModel.ROLLBACK, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -45,7 +46,8 @@ enum Scenario {
     CONSUMER_BARRIERS(8_750_000_000L),
     RAFT(9_000_000_000L),
     CONSUMER(9_500_000_000L),
-    RESTORES(10_000_000_000L);
+    RESTORES(10_000_000_000L),
+    ROLLBACK(11_000_000_000L);
 
     private final long salt;
 

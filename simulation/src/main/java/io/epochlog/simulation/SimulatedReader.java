@@ -97,6 +97,14 @@ final class SimulatedReader {
   }
 
   private void startSession(OpenReaderResponse opened) {
+    // An application reads its positions before it opens a reader, and this class afterwards. So a
+    // successor may have stored a later epoch while the response was delayed.
+    if (!getSink().getReaders().isOwner(opened.getGeneration(), vnodes)
+        && Arrays.stream(storedEpochs, vnodes.start(), vnodes.end())
+            .anyMatch(epoch -> epoch > opened.getHeadEpoch())) {
+      handleFailure(new RpcException(ErrorCode.FENCED, "a successor has stored later epochs"));
+      return;
+    }
     for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
       nextSequences[vnode] = job.getSavedRows().countRowsThrough(vnode, storedEpochs[vnode]);
     }

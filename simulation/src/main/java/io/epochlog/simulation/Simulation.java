@@ -157,6 +157,8 @@ final class Simulation {
         world -> {
           if (scenario == Scenario.RAFT) {
             RaftSimulation.runSeed(world);
+          } else if (scenario == Scenario.ROLLBACK) {
+            new RollbackSimulation(world).runPhases();
           } else if (scenario == Scenario.CONSUMER) {
             new ConsumerSimulation(world).runPhases();
           } else if (scenario == Scenario.CONSUMER_BARRIERS) {

@@ -211,6 +211,8 @@ public final class FileBlobDisk implements BlobDisk {
               .setEpoch(Long.parseLong(values.get(1)))
               .setHistoryId(Long.parseLong(values.get(2)))
               .setLogIndex(Long.parseLong(values.get(3)))
+              // Releases before 0.5.0 store four values.
+              .setFingerprint(values.size() > 4 ? Long.parseLong(values.get(4)) : 0)
               .build());
     } catch (NoSuchFileException | CorruptDataException unusable) {
       return Optional.empty();
@@ -225,7 +227,8 @@ public final class FileBlobDisk implements BlobDisk {
             watermark.getLogId(),
             Long.toString(watermark.getEpoch()),
             Long.toString(watermark.getHistoryId()),
-            Long.toString(watermark.getLogIndex())));
+            Long.toString(watermark.getLogIndex()),
+            Long.toString(watermark.getFingerprint())));
   }
 
   private Writer createFile(Path file) throws IOException {

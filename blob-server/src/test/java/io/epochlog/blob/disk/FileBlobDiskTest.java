@@ -9,6 +9,8 @@ import io.epochlog.blob.disk.BlobDisk.Writer;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DataDirectory;
+import io.epochlog.core.storage.DurableFiles;
+import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +32,19 @@ class FileBlobDiskTest {
   private static final int[] SIZES = {1, 4095, 4096, 4097, 1 << 20, (1 << 20) + 1, 2_500_000, 4095};
 
   @TempDir Path path;
+
+  @Test
+  void loadsTheWatermarkOfThisReleaseAndOfEarlierOnes() throws IOException {
+    CheckpointWatermark.Builder watermark =
+        CheckpointWatermark.newBuilder().setLogId("log").setEpoch(7).setLogIndex(9);
+    BlobDisk disk = openDisk(false);
+
+    DurableFiles.writeValues(path.resolve("checkpoint-mark"), List.of("log", "7", "0", "9"));
+    assertThat(disk.loadCheckpointWatermark()).contains(watermark.build());
+
+    disk.storeCheckpointWatermark(watermark.setFingerprint(-5).build());
+    assertThat(disk.loadCheckpointWatermark()).contains(watermark.build());
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -7,10 +7,12 @@ import java.util.stream.IntStream;
 /** The point at which a {@link LogReader} has passed whole epochs of all its vnodes. Immutable. */
 public final class Barrier {
   final String sinkId;
+  final long historyId;
   final TruncationPoints points;
 
-  Barrier(String sinkId, TruncationPoints points) {
+  Barrier(String sinkId, long historyId, TruncationPoints points) {
     this.sinkId = sinkId;
+    this.historyId = historyId;
     this.points = points;
   }
 
@@ -33,6 +35,6 @@ public final class Barrier {
 
   /** Returns a short text from which a later reader can start, also with other vnodes. */
   public String getPosition() {
-    return Positions.formatPosition(sinkId, points);
+    return Positions.formatPosition(sinkId, historyId, points);
   }
 }

@@ -122,6 +122,10 @@ public final class LogReader implements AutoCloseable {
                     .setNodeId("external")
                     .setIncarnation(runtime.createRandom().nextLong()));
     opened = sendRequest(Request.newBuilder().setOpenReader(request)).getOpenReader();
+    for (String position : config.positions()) {
+      Positions.checkHistory(
+          position, consumer.getSinkId(), vnodes, opened.getAcceptedLossesList());
+    }
     id =
         SinkTaskId.newBuilder()
             .setLogId(consumer.getLogId())
@@ -157,8 +161,8 @@ public final class LogReader implements AutoCloseable {
   /**
    * Opens a reader.
    *
-   * @throws IllegalArgumentException if a position is invalid, or precedes the consumer's last
-   *     commit
+   * @throws IllegalArgumentException if a position is invalid, precedes the consumer's last commit,
+   *     or is in lost checkpoints
    */
   public static LogReader open(ReaderConfig config) throws InterruptedException {
     NodeRuntime runtime = new NettyRuntime(config.cluster());
@@ -215,6 +219,17 @@ public final class LogReader implements AutoCloseable {
     return opened.getLastReadableEpoch();
   }
 
+  /**
+   * Returns whether the coordinators have lost one of the rows of {@code vnode} below {@code
+   * nextSequence} that a reader got at {@code position}. The log has reused their sequences, so an
+   * application that stores sequences within an epoch must not skip rows by them.
+   */
+  public boolean hasLostRows(String position, int vnode, long nextSequence) {
+    return Positions.findEndingLoss(position, opened.getAcceptedLossesList())
+        .filter(loss -> nextSequence > loss.getNextSequences(vnode))
+        .isPresent();
+  }
+
   /** Returns whether the job's input has ended, and its last barrier has been delivered. */
   public boolean hasEnded() {
     return callOnLoop(session::hasEnded).orElseThrow();
@@ -265,6 +280,9 @@ public final class LogReader implements AutoCloseable {
               .formatted(barrier.getEpoch());
       changes.release();
     }
+    checkArgument(
+        barrier.historyId == start.historyId,
+        "the barrier was read before a loss of checkpoints was accepted");
     sendRequest(session.createCommit(barrier));
   }
 

@@ -4,24 +4,35 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.AcceptedLoss;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The text of a position: the consumer's id, and {@code /START-END@EPOCH} for each run of vnodes.
+ * The text of a position: the consumer's id, {@code .HISTORY} after an accepted loss of
+ * checkpoints, and {@code /START-END@EPOCH} for each run of vnodes.
  */
 final class Positions {
   private static final Pattern RUN_PATTERN = Pattern.compile("(\\d{1,5})-(\\d{1,5})@(\\d{1,18})");
 
+  private static final Pattern ORIGIN_PATTERN = Pattern.compile("(.*?)(?:\\.(\\d{1,18}))?");
+
+  private static final String LOST_POSITION_MESSAGE =
+      "position %s is in checkpoints that the coordinators have lost, and the log %s; restore the application's output and positions from a backup that is not later than the coordinators' backup, or rebuild the output with a new consumer";
+
   private Positions() {}
 
-  static String formatPosition(String sinkId, TruncationPoints points) {
-    StringBuilder text = new StringBuilder(sinkId);
+  static String formatPosition(String sinkId, long historyId, TruncationPoints points) {
+    StringBuilder text = new StringBuilder(historyId == 0 ? sinkId : sinkId + "." + historyId);
     int firstVnode = points.getVnodes().getStart();
     int runStart = 0;
     for (int index = 1; index <= points.getEpochsCount(); index++) {
@@ -52,7 +63,7 @@ final class Positions {
       checkArgument(isPosition(position), "\"%s\" is not a reader's position", position);
       List<String> parts = Splitter.on('/').splitToList(position.strip());
       checkArgument(
-          parts.get(0).equals(sinkId),
+          matchOrigin(position).group(1).equals(sinkId),
           "position %s belongs to another consumer; this one has the id %s",
           position,
           sinkId);
@@ -67,5 +78,45 @@ final class Positions {
       }
     }
     return epochs;
+  }
+
+  /** Returns the id of the present history of a log with {@code losses}. */
+  static long getHistoryId(List<AcceptedLoss> losses) {
+    return losses.isEmpty() ? 0 : losses.get(losses.size() - 1).getNextHistoryId();
+  }
+
+  /** Returns the loss that has ended the history of {@code position}, unless that continues. */
+  static Optional<AcceptedLoss> findEndingLoss(String position, List<AcceptedLoss> losses) {
+    long historyId =
+        Long.parseLong(Objects.requireNonNullElse(matchOrigin(position).group(2), "0"));
+    long currentId = 0;
+    for (AcceptedLoss loss : losses) {
+      if (currentId == historyId) {
+        return Optional.of(loss);
+      }
+      currentId = loss.getNextHistoryId();
+    }
+    checkArgument(currentId == historyId, LOST_POSITION_MESSAGE, position, "lacks its history");
+    return Optional.empty();
+  }
+
+  /** Refuses a position of {@code vnodes} in lost checkpoints, whose epochs the log reuses. */
+  static void checkHistory(
+      String position, String sinkId, VnodeRange vnodes, List<AcceptedLoss> losses) {
+    long epoch = Longs.max(parseEpochs(List.of(position), sinkId, vnodes));
+    findEndingLoss(position, losses)
+        .ifPresent(
+            loss ->
+                checkArgument(
+                    epoch <= loss.getLastEpoch(),
+                    LOST_POSITION_MESSAGE,
+                    position,
+                    "has continued after epoch " + loss.getLastEpoch()));
+  }
+
+  private static Matcher matchOrigin(String position) {
+    Matcher origin = ORIGIN_PATTERN.matcher(Splitter.on('/').splitToList(position.strip()).get(0));
+    checkArgument(origin.matches(), "\"%s\" is not a reader's position", position);
+    return origin;
   }
 }

@@ -35,6 +35,7 @@ public final class ReaderSession {
   private final SinkTaskId id;
   private final SinkTaskClient log;
   private final ColumnSelection columns;
+  private final long historyId;
   private final long[] startEpochs;
   private final Runnable onChange;
 
@@ -64,6 +65,7 @@ public final class ReaderSession {
     this.columns = columns;
     this.startEpochs = startEpochs;
     this.onChange = onChange;
+    historyId = Positions.getHistoryId(opened.getAcceptedLossesList());
     start = opened.getCommitted();
     directives = opened.getDirectives();
     log = new SinkTaskClient(context, id, new SinkTaskClient.SharedPolls(), opened.getJob(), 0);
@@ -163,7 +165,7 @@ public final class ReaderSession {
   }
 
   private Barrier createBarrier(TruncationPoints points) {
-    Barrier barrier = new Barrier(id.getSinkId(), points);
+    Barrier barrier = new Barrier(id.getSinkId(), historyId, points);
     barrierEpoch = barrier.getEpoch();
     return barrier;
   }

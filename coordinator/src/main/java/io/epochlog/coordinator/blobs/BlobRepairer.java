@@ -214,7 +214,7 @@ final class BlobRepairer {
   }
 
   private void startCopy(BlobRecord blob, Defect defect) {
-    if (!canStartRepair(blob)) {
+    if ((defect == Defect.NO_REPLICA && tryAdoptSurplusReplica(blob)) || !canStartRepair(blob)) {
       return;
     }
     switch (defect) {
@@ -226,13 +226,49 @@ final class BlobRepairer {
     }
   }
 
+  /**
+   * Records a complete replica that a move has left, or that lost commands have made, from which
+   * the other replicas are then copied.
+   */
+  private boolean tryAdoptSurplusReplica(BlobRecord blob) {
+    Optional<StorageNode> holder =
+        nodes.getUpNodes().stream()
+            .filter(
+                node ->
+                    nodes.canReceiveCopy(node.nodeId(), blob.getBlobId())
+                        && nodes.getReportedLength(node.nodeId(), blob.getBlobId())
+                            >= blob.getCommittedLength())
+            .findFirst();
+    if (!blob.getClosed() || holder.isEmpty()) {
+      return false;
+    }
+    Optional<String> replacedId =
+        blob.getNodeIdsList().stream()
+            .max(
+                Comparator.comparingInt(
+                    nodeId -> countDomainsWith(nodes.listDomains(blob, nodeId), holder.get())))
+            .filter(nodeId -> isLost(nodeId, blob, term.getOptions().blobNodeTimeout()));
+    replacedId.ifPresent(
+        nodeId ->
+            addRepair(
+                blob,
+                nodeId,
+                holder.get().nodeId(),
+                RepairPriority.LAST_REPLICA,
+                nodes.countDomains(blob)));
+    return replacedId.isPresent();
+  }
+
+  private boolean isLost(String nodeId, BlobRecord blob, Duration delay) {
+    return !nodes.hasCompleteReplica(nodeId, blob)
+        && (nodes.hasInventory(nodeId) || nodes.hasSentNoHeartbeatFor(nodeId, delay));
+  }
+
   private void startRepair(BlobRecord blob, Duration delay, RepairPriority priority) {
     blockedBlobIds.remove(blob.getBlobId());
     for (String nodeId : blob.getNodeIdsList()) {
       boolean complete = nodes.hasCompleteReplica(nodeId, blob);
-      boolean lost =
-          !complete && (nodes.hasInventory(nodeId) || nodes.hasSentNoHeartbeatFor(nodeId, delay));
-      if (lost || term.getState().isDraining(nodeId)) {
+      if (isLost(nodeId, blob, delay) || term.getState().isDraining(nodeId)) {
         // A third replica in a second domain is better than none, but a drain lowers no spread.
         int minDomainCount =
             Math.min(

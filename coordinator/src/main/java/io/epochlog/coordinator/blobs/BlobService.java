@@ -88,6 +88,9 @@ public final class BlobService {
     if (term.hasElapsed(lastMaintenanceActiveNanos, MAINTENANCE_INTERVAL)) {
       lastMaintenanceActiveNanos = term.getActiveNanos();
       degraded.sweepBlobs();
+      if (guard.hasLoss()) {
+        return;
+      }
       repairer.advanceRepairs();
       nodes.evictSurplusReplicas(repairer::isCopying);
       balancer.startMoves();
@@ -106,6 +109,28 @@ public final class BlobService {
   /** Returns whether checkpoints are known to be lost, and the operator has not accepted that. */
   public boolean hasMetadataLoss() {
     return guard.hasLoss();
+  }
+
+  /** Returns whether this leader has compared its metadata with a blob node, and found no loss. */
+  public boolean isMetadataVerified() {
+    return guard.isVerified();
+  }
+
+  /** Like {@link #isMetadataVerified}, for as many nodes as a blob has replicas. */
+  public boolean canSaveCheckpoints() {
+    return guard.canSaveCheckpoints();
+  }
+
+  /**
+   * Completes with {@link #isMetadataVerified}, after a short wait for a term's first heartbeat.
+   */
+  public CompletableFuture<Boolean> waitForMetadataVerification() {
+    return guard.waitForVerification();
+  }
+
+  /** Fails the waiting requests, because the term has ended. */
+  public void stop() {
+    guard.stop();
   }
 
   /** Tells the blob nodes, in their next heartbeats, that {@code log} has a new checkpoint. */

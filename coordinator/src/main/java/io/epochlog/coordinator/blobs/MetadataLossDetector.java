@@ -2,19 +2,28 @@ package io.epochlog.coordinator.blobs;
 
 import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.CheckpointHistory;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.LongPolls;
+import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices metadata that is older than the disks of the blob nodes, or foreign to them. It would
  * reuse blob ids and take blobs with saved rows for empty, so nothing is then placed or deleted.
+ *
+ * <p>Rolled-back metadata reuses epochs, log indexes and Raft terms. So a leader saves no
+ * checkpoint before it has compared some nodes, and the watermark identifies its checkpoint by a
+ * hash.
  *
  * <p>A loss is replicated, so that it outlasts the term and the node that showed it. It ends when
  * the coordinators' current directories are restored, or when the operator accepts it.
@@ -26,6 +35,7 @@ final class MetadataLossDetector {
   private final Term term;
   private final BlobTable blobs;
   private final CommandQueue commands;
+  private final LongPolls firstCheckWaits;
   private final Set<String> checkedNodeIds = new HashSet<>();
   private Optional<CheckpointWatermark> watermark = Optional.empty();
 
@@ -44,6 +54,7 @@ final class MetadataLossDetector {
     this.term = term;
     blobs = term.getState().getBlobs();
     commands = new CommandQueue(term);
+    firstCheckWaits = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     firstOwnBlobId = blobs.getNextBlobId();
     firstOwnIndex = term.getLog().getAppliedIndex();
     lossEvidence = blobs.getLossEvidence();
@@ -77,16 +88,62 @@ final class MetadataLossDetector {
     } else if (nodeWatermark.getHistoryId() > blobs.getHistoryId()) {
       recordLoss(nodeId + " knows of an accepted loss");
     } else if (nodeWatermark.getHistoryId() == blobs.getHistoryId()
-        && log != null
-        && nodeWatermark.getEpoch() > log.getCommittedEpoch().value()) {
+        && lacksCheckpoint(log, nodeWatermark)) {
       recordLoss(
-          "%s knows of checkpoint %d of job %s"
-              .formatted(nodeId, nodeWatermark.getEpoch(), log.getSpec().getName()));
+          "%s knows of checkpoint %d of %s"
+              .formatted(
+                  nodeId,
+                  nodeWatermark.getEpoch(),
+                  log == null
+                      ? "log " + nodeWatermark.getLogId()
+                      : "job " + log.getSpec().getName()));
     } else if (isFirstCheck
         && nodeWatermark.getHistoryId() == blobs.getHistoryId()
         && nodeWatermark.getLogIndex() >= Math.max(1, firstOwnIndex)) {
       recordLoss(nodeId + " knows of log entry " + nodeWatermark.getLogIndex());
     }
+    if (firstCheckWaits.getPollCount() > 0) {
+      // The caller first finishes with the heartbeat.
+      term.getLoop().execute(firstCheckWaits::releaseAll);
+    }
+  }
+
+  private boolean lacksCheckpoint(@Nullable LogState log, CheckpointWatermark checkpoint) {
+    if (checkpoint.getFingerprint() == 0) {
+      return log != null && checkpoint.getEpoch() > log.getCommittedEpoch().value();
+    }
+    return log == null
+        ? term.getState().lacksLog(checkpoint.getLogId())
+        : log.getHistory().lacksCheckpoint(checkpoint.getEpoch(), checkpoint.getFingerprint());
+  }
+
+  /** Returns whether a blob node has been compared with the metadata, and none shows a loss. */
+  boolean isVerified() {
+    return hasCheckedNode() && !hasLoss();
+  }
+
+  /**
+   * Like {@link #isVerified}, for as many nodes as a blob has replicas. The first nodes may have
+   * been down throughout the lost checkpoints, and fewer nodes can store no row anyway.
+   */
+  boolean canSaveCheckpoints() {
+    return !hasLoss()
+        && checkedNodeIds.size()
+            >= Math.min(BlobTable.REPLICA_COUNT, term.getState().getBlobNodes().size());
+  }
+
+  /** Completes at the first comparison with a blob node, or after a short timeout. */
+  CompletableFuture<Boolean> waitForVerification() {
+    return firstCheckWaits.answerPoll(hasCheckedNode() || hasLoss(), this::isVerified);
+  }
+
+  private boolean hasCheckedNode() {
+    return !checkedNodeIds.isEmpty() || term.getState().getBlobNodes().isEmpty();
+  }
+
+  /** Fails the waiting requests, because the term has ended. */
+  void stop() {
+    firstCheckWaits.failAll();
   }
 
   /** Makes the last checkpoint of {@code log} the watermark that the nodes keep. */
@@ -96,15 +153,19 @@ final class MetadataLossDetector {
             CheckpointWatermark.newBuilder()
                 .setLogId(log.getId().toString())
                 .setEpoch(log.getCommittedEpoch().value())
+                .setFingerprint(
+                    CheckpointHistory.computeFingerprint(
+                        log.getHistory().findLastRecord().orElseThrow()))
                 .build());
   }
 
   /**
    * Returns the successor of {@code nodeWatermark}, which keeps its checkpoint until this term has
-   * one. There is none during an error, because the nodes' own watermarks are the evidence.
+   * one. There is none until a loss is ruled out, because the nodes' own watermarks are the
+   * evidence.
    */
   Optional<CheckpointWatermark> findWatermark(CheckpointWatermark nodeWatermark) {
-    if (hasError()) {
+    if (hasError() || !canSaveCheckpoints()) {
       return Optional.empty();
     }
     boolean isSameHistory = nodeWatermark.getHistoryId() == blobs.getHistoryId();
@@ -119,6 +180,7 @@ final class MetadataLossDetector {
 
   /** Replicates a loss, or its acceptance. */
   void advanceState() {
+    firstCheckWaits.releaseExpired();
     if (lossEvidence.isEmpty() || commandInFlight) {
       return;
     }

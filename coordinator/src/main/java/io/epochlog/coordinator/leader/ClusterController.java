@@ -192,6 +192,7 @@ final class ClusterController {
 
   void stop() {
     jobsByLogId.values().forEach(JobController::stop);
+    blobs.stop();
     defaultReadBudget.stop();
     assignmentPolls.failAll();
     backgroundCommands.flushCommands();

@@ -125,7 +125,7 @@ final class JobController implements DiskController.Job {
     long nowNanos = term.getLoop().getNanoTime();
     for (SinkState sink : log.getSinks()) {
       SinkEntry entry = getSinkEntry(sink);
-      if (!blobs.hasMetadataLoss()) {
+      if (blobs.isMetadataVerified()) {
         entry.readers().advanceState();
       }
       entry.committedRows().recordTotal(nowNanos, sink.getCommittedRowCount());

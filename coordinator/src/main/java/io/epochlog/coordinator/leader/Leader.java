@@ -104,6 +104,10 @@ public final class Leader {
         && term.getState().getLedger().checkApplied(request.getCommandIdentity())) {
       return completedFuture(createEmptyResponse());
     }
+    return new MetadataLossGate(cluster.getBlobs()).passRequest(request, this::dispatchRequest);
+  }
+
+  private CompletableFuture<Response.Builder> dispatchRequest(Request request) {
     variableNames.checkRequest(request);
     new MetadataQuota(term).checkRequest(request);
     Response.Builder response = Response.newBuilder();

@@ -233,6 +233,7 @@ public final class ConsumerController {
         .setCommitted(sink.getTruncationPoints(reader.vnodes()))
         .setHeadEpoch(log.getCommittedEpoch().value())
         .setLastReadableEpoch(OrderBarriers.getLastReadableEpoch(log, sink))
+        .addAllAcceptedLosses(log.getAcceptedLosses())
         .setDirectives(createDirectives())
         .build();
   }

@@ -132,6 +132,7 @@ final class SinkTaskSession {
         .addAllFormerSinks(formerSinks)
         .setAcceptedOrderEpoch(sink.getAcceptedOrderEpoch())
         .setLastUncheckedUpdateEpoch(log.findLastUncheckedUpdateEpoch(sink.getSpec()))
+        .setHistoryId(term.getState().getBlobs().getHistoryId())
         .setFeatureLevel(featureLevel.getNumber())
         .setRewound(sink.getClaims().getRewindCount() > 0)
         .build();

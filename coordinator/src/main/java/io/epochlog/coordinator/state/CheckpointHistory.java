@@ -3,6 +3,7 @@ package io.epochlog.coordinator.state;
 import static io.epochlog.coordinator.state.CheckpointChunk.packRecords;
 import static io.epochlog.coordinator.state.CheckpointChunk.unpackRecords;
 
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.RecordCompletion;
@@ -72,6 +73,32 @@ public final class CheckpointHistory {
   /** Returns whether the checkpoint that follows {@code epoch} may have been evicted. */
   public boolean isEvictedAfter(Epoch epoch) {
     return getRecordCount() == CAPACITY && findIndexAfter(epoch.value() + 1) == firstIndex;
+  }
+
+  /** Returns a hash that tells {@code checkpoint} from another history's of the same epoch. */
+  public static long computeFingerprint(CheckpointRecord checkpoint) {
+    return Hashing.farmHashFingerprint64()
+        .newHasher()
+        .putLong(checkpoint.getEpoch())
+        .putLong(checkpoint.getGeneration())
+        .putLong(checkpoint.getDueAtMs())
+        .putLong(checkpoint.getRowCount())
+        .putLong(checkpoint.getStoredBytes())
+        .putLong(checkpoint.getDigest())
+        .hash()
+        .asLong();
+  }
+
+  /** Returns whether the log has never had the checkpoint of {@code epoch} with that hash. */
+  public boolean lacksCheckpoint(long epoch, long fingerprint) {
+    long index = findIndexAfter(epoch - 1);
+    if (index == getEndIndex()) {
+      return true;
+    }
+    CheckpointRecord found = new RecordView(index).getFirst();
+    boolean isEvicted =
+        found.getEpoch() > epoch && index == firstIndex && getRecordCount() == CAPACITY;
+    return !isEvicted && computeFingerprint(found) != fingerprint;
   }
 
   int getRecordCount() {

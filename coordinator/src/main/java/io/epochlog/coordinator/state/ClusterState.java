@@ -226,6 +226,11 @@ public final class ClusterState {
     return retiredIds.contains(id);
   }
 
+  /** Returns whether no command has ever submitted the log {@code logId}. */
+  public boolean lacksLog(String logId) {
+    return findLog(logId) == null && retiredIds.size() < MAX_RETIRED_ID_COUNT && !isRetired(logId);
+  }
+
   void putBlobNode(BlobNodeRecord node) {
     blobNodes.put(node.getNode().getNodeId(), node);
   }

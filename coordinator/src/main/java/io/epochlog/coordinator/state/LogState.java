@@ -12,14 +12,17 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.AcceptedLoss;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,7 @@ public final class LogState {
   private final AttemptTable attempts;
   private final CheckpointChains chains;
   private final Map<String, SinkState> sinksById = new LinkedHashMap<>();
+  private final List<AcceptedLoss> acceptedLosses;
   private JobSpec spec;
   private boolean paused;
   private boolean inputEnded;
@@ -62,6 +66,7 @@ public final class LogState {
     attempts = new AttemptTable(stored.getAttemptsList());
     chains = new CheckpointChains(stored.getChains());
     stored.getSinksList().forEach(sink -> sinksById.put(sink.getSinkId(), new SinkState(sink)));
+    acceptedLosses = new ArrayList<>(stored.getAcceptedLossesList());
     paused = stored.getPaused();
     inputEnded = stored.getInputEnded();
     committedEpoch = stored.getCommittedEpoch();
@@ -88,6 +93,7 @@ public final class LogState {
         .addAllSinks(getSinks().stream().map(SinkState::toRecord).toList())
         .addAllAttempts(attempts.toRecords())
         .setChains(chains.toRecord())
+        .addAllAcceptedLosses(acceptedLosses)
         .build();
   }
 
@@ -246,6 +252,27 @@ public final class LogState {
         .map(sink -> sink.getReleasedEpoch(range))
         .min(Comparator.naturalOrder())
         .orElse(new Epoch(0));
+  }
+
+  /** Returns where the log ended at each accepted loss of checkpoints, oldest first. */
+  public List<AcceptedLoss> getAcceptedLosses() {
+    return List.copyOf(acceptedLosses);
+  }
+
+  /** Records the end of the rows that survive a loss, beyond which no sink or consumer may be. */
+  void recordAcceptedLoss(long nextHistoryId) {
+    List<Long> sequences = saved.getSequences(getAllVnodes());
+    acceptedLosses.add(
+        AcceptedLoss.newBuilder()
+            .setNextHistoryId(nextHistoryId)
+            .setLastEpoch(committedEpoch)
+            .addAllNextSequences(sequences)
+            .build());
+    for (SinkState sink : getSinks()) {
+      if (!sink.getSpec().getConsumer()) {
+        sink.getClaims().limitSequences(sequences);
+      }
+    }
   }
 
   void startWriterGeneration(StartGeneration command) {

@@ -249,6 +249,9 @@ public final class MetadataStateMachine {
         log.getWriters().skipLostGenerations(nextBlobId);
       }
       log.getSinks().forEach(sink -> sink.getReaders().skipLostGenerations(nextBlobId));
+      if (state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5)) {
+        log.recordAcceptedLoss(state.getBlobs().getHistoryId());
+      }
     }
   }
 

@@ -110,6 +110,10 @@ public final class WriterController {
     if (term.isStopped() || !log.getSpec().hasSource()) {
       return;
     }
+    if (!term.getState().getBlobs().getLossEvidence().isEmpty()) {
+      stopWriters();
+      return;
+    }
     polls.releaseDuePolls();
     reportReplies.releaseExpired();
     group.sampleLoads();
@@ -131,7 +135,8 @@ public final class WriterController {
       case WriterState.Starting(WriterGeneration current) when group.needsRescale(current) ->
           startGeneration(PhaseKind.RESCALE);
       case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
-      case WriterState.Cutting(WriterGeneration current) when current.areReportsComplete() ->
+      case WriterState.Cutting(WriterGeneration current)
+          when current.areReportsComplete() && blobs.canSaveCheckpoints() ->
           commitCheckpoint(current);
       default -> {}
     }
@@ -335,6 +340,15 @@ public final class WriterController {
     rollbackCount += state instanceof WriterState.Active ? 1 : 0;
     checkpoints.recordAbort();
     dropGeneration();
+  }
+
+  /** No checkpoint may complete during a loss of metadata, and no worker is to blame for that. */
+  private void stopWriters() {
+    if (state instanceof WriterState.Active && !(state instanceof WriterState.Committing)) {
+      checkpoints.recordAbort();
+      dropGeneration();
+      invalidateAssignments();
+    }
   }
 
   private void dropGeneration() {

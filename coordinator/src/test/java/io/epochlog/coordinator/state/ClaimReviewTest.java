@@ -12,8 +12,13 @@ import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink has committed 400 rows in 200 s, and the log retains those of the last minute. */
 class ClaimReviewTest extends StateMachineFixture {
@@ -193,6 +198,25 @@ class ClaimReviewTest extends StateMachineFixture {
 
     requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(2).setTrustTarget(true));
     assertThat(recordClaim(claim.build()).hasAccepted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAStoreWithRowsOfLostCheckpointsUntilItIsRestored(boolean isTable) throws IOException {
+    LongFunction<ClaimVerdict> claimAt =
+        sequence ->
+            isTable
+                ? recordClaim(ClaimReport.newBuilder().setTableRowCount(sequence).build())
+                : claimVnodes(PRIMARY, sequence);
+    applyCommand(Command.newBuilder().setAcceptMetadataLoss(1_000_000));
+    machine.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));
+    startWriters();
+    commitEpoch();
+    commitEpoch();
+
+    assertThat(claimAt.apply(410).getStopReason()).contains("ahead of the log", "410", "400");
+    assertThat(claimAt.apply(400).hasAccepted()).isTrue();
+    assertThat(claimAt.apply(410).hasAccepted()).as("with rows of the new history").isTrue();
   }
 
   private ClaimVerdict claimVnodes(StoreIdentityMessage store, long nextSequence) {

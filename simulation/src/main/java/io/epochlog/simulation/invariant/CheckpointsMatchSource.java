@@ -52,6 +52,21 @@ public final class CheckpointsMatchSource extends Invariant {
     }
   }
 
+  @Override
+  public void observeAcceptedLoss() {
+    lastRowIdsBySplit.clear();
+    for (SimulatedJob job : world.getJobs()) {
+      for (SplitState split : job.getLog().getSplits().getSplits()) {
+        lastRowIdsBySplit.put(
+            job.getName() + "/" + split.getSplitId(),
+            SimulatedSource.parseOffset(split.getOffset()));
+      }
+      for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
+        job.getSavedRows().removeRows(vnode, job.getLog().getSaved().getSequence(vnode));
+      }
+    }
+  }
+
   private void collectRows(SimulatedJob job, SplitState split, List<SourceRow> output) {
     String key = job.getName() + "/" + split.getSplitId();
     int savedRowId = lastRowIdsBySplit.getOrDefault(key, SourceRow.NONE);

@@ -5,6 +5,7 @@ import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.state.EntryCompression;
+import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.fake.FakeNode;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,11 @@ public final class ConsensusGroup {
   private final Map<String, ConsensusMember> membersByName = new LinkedHashMap<>();
   private final List<Entry> committedEntries = new ArrayList<>();
   private final ArrayDeque<Entry> uncommittedEntries = new ArrayDeque<>();
+
+  /** The entries from before a rollback, while the operator can still restore them. */
+  private @Nullable List<Entry> currentEntries;
+
+  private boolean isLossAccepted;
   private @Nullable Snapshot snapshot;
   private @Nullable ConsensusMember leader;
   private int maxCommitMillis = 2;
@@ -99,6 +106,47 @@ public final class ConsensusGroup {
   /** Stores a snapshot of a random member, from which restarted and lagging members recover. */
   public void takeSnapshot() {
     snapshot = draws.drawElement(getMembers()).captureSnapshot();
+  }
+
+  public int getEntryCount() {
+    return committedEntries.size();
+  }
+
+  /**
+   * Restores a backup with {@code entryCount} entries to the members, which must be stopped. The
+   * reference keeps the current state, and no observer sees the entries that follow the backup.
+   */
+  public void restoreBackup(int entryCount) {
+    currentEntries = List.copyOf(committedEntries);
+    replaceEntries(currentEntries.subList(0, entryCount));
+  }
+
+  /** Undoes {@link #restoreBackup}. The members must be stopped. */
+  public void restoreCurrentEntries() {
+    replaceEntries(Objects.requireNonNull(currentEntries));
+    currentEntries = null;
+  }
+
+  /** Makes the restored backup the reference, and lets the leaders accept the loss. */
+  public void acceptLoss() {
+    currentEntries = null;
+    isLossAccepted = true;
+    MetadataStateMachine reference = new MetadataStateMachine();
+    committedEntries.forEach(entry -> reference.applyBatch(entry.batch()));
+    world.setReferenceStateMachine(reference);
+    world.notifyObservers(Observer::observeAcceptedLoss);
+  }
+
+  boolean isLossAccepted() {
+    return isLossAccepted;
+  }
+
+  private void replaceEntries(List<Entry> entries) {
+    committedEntries.clear();
+    committedEntries.addAll(entries);
+    uncommittedEntries.clear();
+    snapshot = null;
+    leader = null;
   }
 
   /**
@@ -160,6 +208,9 @@ public final class ConsensusGroup {
 
   private void commitEntry(Entry entry) {
     committedEntries.add(entry);
+    if (currentEntries != null) {
+      return;
+    }
     try {
       EntryCompression.parseEntry(entry.batch).getCommandsList().forEach(this::applyToReference);
     } catch (InvalidProtocolBufferException failure) {

@@ -99,6 +99,11 @@ public final class ConsensusMember implements ReplicatedLog {
     return world.getReleases().describeCoordinators();
   }
 
+  @Override
+  public boolean isLossAccepted() {
+    return group.isLossAccepted();
+  }
+
   boolean isReachable() {
     return !isolated && !node.isFrozen() && !node.isStopped();
   }

@@ -23,6 +23,9 @@ public interface Observer {
   /** The command was refused. */
   default void observeRefusedCommand(Command command, CommandResult result) {}
 
+  /** {@link World#getMetadata} has gone back to a backup, for good. */
+  default void observeAcceptedLoss() {}
+
   /** A server has answered a request. */
   default void observeResponse(FakeNode server, Request request, Response response) {}
 

@@ -31,6 +31,14 @@ public final class SavedRows {
     rows.add(row);
   }
 
+  /** Removes the rows of {@code vnode} from {@code sequence} on, whose checkpoints are lost. */
+  public void removeRows(int vnode, long sequence) {
+    List<SourceRow> rows = rowsByVnode.get(vnode);
+    while (rows.size() > sequence) {
+      positionsByRowId.remove(rows.removeLast().id());
+    }
+  }
+
   /** Returns the position of a row, or null if it is not saved. */
   public @Nullable Position findPosition(long rowId) {
     return positionsByRowId.get((int) rowId);

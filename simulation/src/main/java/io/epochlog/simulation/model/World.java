@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 public final class World {
   private final FakeCluster cluster;
   private final Draws draws;
-  private final MetadataStateMachine referenceStateMachine = new MetadataStateMachine();
   private final Multiset<Coverage> coverage = EnumMultiset.create(Coverage.class);
   private final List<Observer> observers = new ArrayList<>();
   private final Map<String, SimulatedJob> jobsByLogId = new LinkedHashMap<>();
   private final Map<String, SimulatedJob> temporaryJobsByLogId = new LinkedHashMap<>();
   private final Map<String, SimulatedDisk> disksByNodeId = new LinkedHashMap<>();
   private final NodeReleases releases = new NodeReleases();
+  private MetadataStateMachine referenceStateMachine = new MetadataStateMachine();
   private @Nullable String violation;
   private boolean hasOrderBarriers;
   private boolean hasKeyedSinks;
@@ -62,6 +62,10 @@ public final class World {
 
   MetadataStateMachine getReferenceStateMachine() {
     return referenceStateMachine;
+  }
+
+  void setReferenceStateMachine(MetadataStateMachine stateMachine) {
+    referenceStateMachine = stateMachine;
   }
 
   /** Registers a job before it is submitted. */

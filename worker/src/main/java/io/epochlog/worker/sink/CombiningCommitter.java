@@ -219,6 +219,7 @@ final class CombiningCommitter implements Committer {
           new Combiner(
               pool,
               sinkTask.log(),
+              sinkTask.assignment().getHistoryId(),
               sinkTask.query(),
               definition,
               publishedPoints,

@@ -155,6 +155,7 @@ public final class ClaimReview {
     Optional<String> contradiction =
         findReplacement()
             .or(this::findAmbiguousTimeline)
+            .or(this::findRowsOfLostCheckpoints)
             .or(this::findLostCommits)
             .or(this::findUnorderedRewind);
     if (contradiction.isPresent()) {
@@ -230,6 +231,38 @@ public final class ClaimReview {
         ("two servers were each promoted to timeline %d, and neither shows which is the primary; stop the"
                 + " former primary or remove it from the sink's url, and then run: %s")
             .formatted(found.getTimeline(), formatCommand()));
+  }
+
+  /** The log reuses the epochs and sequences of lost checkpoints, so later it cannot tell. */
+  private Optional<String> findRowsOfLostCheckpoints() {
+    String message =
+        "the sink is ahead of the log: %s when the loss of checkpoints was accepted; restore the sink's rows and progress from one backup that is not later than that";
+    if (claim.hasTableRowCount()) {
+      // The claims of a table cover all vnodes, so all have a limit or none.
+      if (claims.getSequenceLimit(0) == Long.MAX_VALUE) {
+        return Optional.empty();
+      }
+      long maxRowCount =
+          IntStream.range(vnodes.start(), vnodes.end()).mapToLong(claims::getSequenceLimit).sum()
+              - sink.getStartingRowCount();
+      return claim.getTableRowCount() <= maxRowCount
+          ? Optional.empty()
+          : Optional.of(
+              message.formatted(
+                  "the table holds %d rows of this sink, but the log had %d"
+                      .formatted(claim.getTableRowCount(), maxRowCount)));
+    }
+    for (int index = 0; index < claim.getNextSequencesCount(); index++) {
+      int vnode = vnodes.start() + index;
+      if (claim.getNextSequences(index) > claims.getSequenceLimit(vnode)) {
+        return Optional.of(
+            message.formatted(
+                "vnode %d is at sequence %d, but the log ended at sequence %d"
+                    .formatted(
+                        vnode, claim.getNextSequences(index), claims.getSequenceLimit(vnode))));
+      }
+    }
+    return Optional.empty();
   }
 
   private Optional<String> findLostCommits() {

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state.sink;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.SinkRecord;
 import io.epochlog.coordinator.state.StateMachineOnly;
@@ -7,8 +8,10 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What the claims of a sink's sink tasks have shown of its stores, and which vnodes may rewind. */
 public final class SinkClaims {
@@ -30,6 +33,13 @@ public final class SinkClaims {
   /** These vnodes count as unclaimed only until {@link #lastRewind} is replaced. */
   private final BitSet trusted;
 
+  /**
+   * For each vnode, where the log ended at an accepted loss of checkpoints, or {@code
+   * Long.MAX_VALUE} once a claim has been accepted since. A store beyond it holds lost rows. Empty
+   * if no vnode has a limit.
+   */
+  private long[] sequenceLimits;
+
   private final VnodeRange allVnodes;
   private final List<StoreIdentityMessage> stores;
   private RewindSinkRequest lastRewind;
@@ -41,6 +51,7 @@ public final class SinkClaims {
     rewinding = BitSet.valueOf(stored.getRewindingVnodes().toByteArray());
     unchecked = BitSet.valueOf(stored.getUncheckedVnodes().toByteArray());
     trusted = BitSet.valueOf(stored.getTrustedVnodes().toByteArray());
+    sequenceLimits = Longs.toArray(stored.getSequenceLimitsList());
     allVnodes = new VnodeRange(0, stored.getTruncation().getEpochsCount());
     stores = new ArrayList<>(stored.getStoresList());
     while (stores.size() < stored.getSpec().getShardCount()) {
@@ -57,6 +68,7 @@ public final class SinkClaims {
         .setRewindingVnodes(ByteString.copyFrom(rewinding.toByteArray()))
         .setUncheckedVnodes(ByteString.copyFrom(unchecked.toByteArray()))
         .setTrustedVnodes(ByteString.copyFrom(trusted.toByteArray()))
+        .addAllSequenceLimits(Longs.asList(sequenceLimits))
         .addAllStores(stores)
         .setLastRewind(lastRewind);
   }
@@ -67,6 +79,7 @@ public final class SinkClaims {
     all.set(0, allVnodes.end());
     record
         .setClaimedVnodes(encodeClaimedVnodes(allVnodes))
+        .addAllSequenceLimits(Longs.asList(sequenceLimits))
         .setUncheckedVnodes(ByteString.copyFrom(all.toByteArray()));
     stores.forEach(
         store ->
@@ -102,6 +115,20 @@ public final class SinkClaims {
   @StateMachineOnly
   public void requireNewClaims() {
     unchecked.set(0, allVnodes.end());
+  }
+
+  /** Refuses each vnode's claims beyond {@code sequences}, until one has been accepted. */
+  @StateMachineOnly
+  public void limitSequences(List<Long> sequences) {
+    sequenceLimits =
+        IntStream.range(0, allVnodes.end())
+            .mapToLong(vnode -> Math.min(getSequenceLimit(vnode), sequences.get(vnode)))
+            .toArray();
+    requireNewClaims();
+  }
+
+  long getSequenceLimit(int vnode) {
+    return sequenceLimits.length == 0 ? Long.MAX_VALUE : sequenceLimits[vnode];
   }
 
   /** Returns the number of rewinds that an administrator has requested. */
@@ -211,6 +238,12 @@ public final class SinkClaims {
   void recordVerification(VnodeRange range) {
     for (BitSet pending : List.of(unverified, failedOver, rewinding, unchecked, trusted)) {
       pending.clear(range.start(), range.end());
+    }
+    if (sequenceLimits.length > 0) {
+      Arrays.fill(sequenceLimits, range.start(), range.end(), Long.MAX_VALUE);
+      if (Longs.min(sequenceLimits) == Long.MAX_VALUE) {
+        sequenceLimits = new long[0];
+      }
     }
   }
 

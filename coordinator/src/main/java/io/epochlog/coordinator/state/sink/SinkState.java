@@ -227,6 +227,10 @@ public final class SinkState {
     return countRows(committed);
   }
 
+  long getStartingRowCount() {
+    return startingRowCount;
+  }
+
   /** Returns the rows that this sink has passed when it is at {@code positions}. */
   long countRows(VnodePositions positions) {
     return positions.getCounters().getTotalRows() - startingRowCount;

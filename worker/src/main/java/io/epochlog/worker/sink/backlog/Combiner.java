@@ -95,6 +95,7 @@ public final class Combiner {
   public Combiner(
       CombinerPool pool,
       SinkTaskClient log,
+      long historyId,
       SinkQuery query,
       TableDefinition definition,
       TruncationPoints start,
@@ -103,7 +104,7 @@ public final class Combiner {
     this.log = log;
     this.onChange = onChange;
     context = pool.getContext();
-    kind = new CombinerPool.TableKind(log.getSinkId(), definition);
+    kind = new CombinerPool.TableKind(log.getSinkId(), historyId, definition);
     inputColumns = query.getInputColumns();
     evaluator = query.createEvaluator();
     backlog = pool.addCombiner(this, kind, start);

@@ -29,8 +29,8 @@ import java.util.function.Supplier;
 public final class CombinerPool {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
 
-  /** What the tables of a vnode depend on, besides the log. */
-  record TableKind(String sinkId, TableDefinition definition) {}
+  /** What the tables of a vnode depend on. An accepted loss of checkpoints changes the history. */
+  record TableKind(String sinkId, long historyId, TableDefinition definition) {}
 
   private record ParkedVnode(TableKind kind, int vnode) {}
 

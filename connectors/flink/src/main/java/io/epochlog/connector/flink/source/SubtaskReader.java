@@ -201,6 +201,12 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
       int end = Math.min(vnodes.end(), entry.firstVnode() + entry.nextSequences().size());
       for (int vnode = Math.max(firstVnode, entry.firstVnode()); vnode < end; vnode++) {
         long stored = entry.nextSequences().get(vnode - entry.firstVnode());
+        if (requireNonNull(reader).hasLostRows(entry.position(), vnode, stored)) {
+          throw new SuppressRestartsException(
+              new IllegalStateException(
+                  "the state of consumer %s has rows of vnode %d from checkpoints that the coordinators have lost; restore a savepoint that is not later than the coordinators' backup, or rebuild the output with a new consumer"
+                      .formatted(config.consumerName(), vnode)));
+        }
         nextSequences[vnode - firstVnode] = Math.max(nextSequences[vnode - firstVnode], stored);
       }
     }

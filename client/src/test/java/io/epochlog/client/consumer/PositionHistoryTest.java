@@ -1,0 +1,51 @@
+package io.epochlog.client.consumer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.AcceptedLoss;
+import io.epochlog.rpc.proto.TruncationPoints;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Losses of checkpoints were accepted after epoch 5, and in the next history after epoch 9. */
+class PositionHistoryTest {
+  private static final VnodeRange VNODES = new VnodeRange(0, 1);
+  private static final List<AcceptedLoss> LOSSES =
+      List.of(
+          AcceptedLoss.newBuilder().setLastEpoch(5).setNextHistoryId(100).build(),
+          AcceptedLoss.newBuilder().setLastEpoch(9).setNextHistoryId(200).build());
+
+  @ParameterizedTest
+  @CsvSource({"0, 5", "100, 9", "200, 50"})
+  void acceptsAPositionInSurvivingCheckpoints(long historyId, long epoch) {
+    String position = formatPosition(historyId, epoch);
+
+    Positions.checkHistory(position, "sink", VNODES, LOSSES);
+
+    assertThat(Positions.parseEpochs(List.of(position), "sink", VNODES)).containsExactly(epoch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 6", "100, 10", "150, 7"})
+  void refusesAPositionInLostCheckpoints(long historyId, long epoch) {
+    assertThatThrownBy(
+            () -> Positions.checkHistory(formatPosition(historyId, epoch), "sink", VNODES, LOSSES))
+        .hasMessageContaining("coordinators have lost");
+  }
+
+  @Test
+  void keepsTheFormatOfALogWithoutALoss() {
+    assertThat(formatPosition(0, 5)).isEqualTo("sink/0-1@5");
+  }
+
+  private static String formatPosition(long historyId, long epoch) {
+    TruncationPoints.Builder points =
+        TruncationPoints.newBuilder().setVnodes(VnodeRanges.toMessage(VNODES)).addEpochs(epoch);
+    return new Barrier("sink", historyId, points.build()).getPosition();
+  }
+}

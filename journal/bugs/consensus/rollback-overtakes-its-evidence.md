@@ -1,0 +1,15 @@
+# A rollback of the coordinators went unnoticed after a change of leader
+
+**Found by** an independent model tester of the coordinators and the blob service.
+
+**Symptom.** The coordinators returned from directories that were 12 s old, 35 s before the blob nodes, and changed their leader once. No error appeared, all replicas of a blob were truncated, and 4,890 of 6,076 saved rows were gone after the current directories were restored.
+
+**Cause.** Each piece of evidence was a number that the rolled-back history reuses. It committed empty checkpoints past the epoch of the watermark, and commands past its log index.
+
+**Fix.** The watermark carries a hash of its checkpoint's record, which the history must contain unless it is evicted. A checkpoint of a log that was never submitted is evidence too. A leader saves no checkpoint of a source, and names no watermark, before it has checked three blob nodes.
+
+**Rejected.** The Raft term, because a rollback reuses terms. Waiting for every blob node breaks the failover time. The first version waited for one node; the simulator showed that a node which had missed the lost checkpoints then got a watermark of the rolled-back history, and reported a false loss after the restore.
+
+**Cost.** One more value in `checkpoint-mark`. After a change of leader, a cluster with fewer than three running blob nodes completes no empty checkpoints either. Failover time was not measured. Still unnoticed: lost commands that follow the last checkpoint, if the rolled-back history has more entries when the blob nodes return.
+
+**Test.** `MetadataLossTest`; the scenario `rollback`, with the planted fault `ignore-checkpoint-fingerprint`.

@@ -1,0 +1,15 @@
+# A sink that was ahead of an accepted loss resumed by itself
+
+**Found by** an independent model tester of the operator's tools.
+
+**Symptom.** Both sinks stopped after `force-join`, and resumed once the log had reused their epochs with equally many rows. They skipped 300 saved rows and kept 300 lost ones.
+
+**Cause.** The stop was only a comparison with the present head, and nothing recorded where the surviving rows ended.
+
+**Fix.** The acceptance stores each vnode's sequence with every sink. A claim beyond it stops, until a claim at or below it has been accepted.
+
+**Rejected.** Skipping epochs fails for external logs, whose clients number them.
+
+**Cost.** It changes a command, so it needs feature level 0.5. At a lower level the old behavior remains; refusing the acceptance there could deadlock, because the finalization needs every node. A finished sink is checked once more.
+
+**Test.** `ClaimReviewTest.stopsAStoreWithRowsOfLostCheckpointsUntilItIsRestored`; the planted fault `resume-sink-with-lost-rows`.
