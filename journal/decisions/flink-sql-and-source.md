@@ -11,7 +11,7 @@ A grouped sink counts an `UPDATE_AFTER` twice if its `UPDATE_BEFORE` is missing.
 3. Always request it. But Flink's upsert materializer, which repairs the order of a key's changes after a join, emits none. As far as we know, Flink 1.20 adds it whatever the sink requests, and newer releases leave it out for such a sink. We did not run this option.
 4. Without a primary key, always request it. With one, request an upsert stream, and generate the retractions from keyed state.
 
-We took the fourth. It needs no protocol change and no refusal. It costs one row of Flink state for each key, and two log rows for each update, also if the job has only `upsert` sinks.
+We took the fourth, and [replaced it in 0.5.0](flink-sql-retractions.md). It needs no protocol change and no refusal. It costs one row of Flink state for each key, and two log rows for each update, also if the job has only `upsert` sinks.
 
 The sink must know whether a query has updates, since inserts of one key have to stay inserts. The first version used the last call of `getChangelogMode`. Flink 2.3's `DuplicateChangesInferRule` calls it again with all kinds, so about 74,900 inserts were saved as 146,731 rows. The tests had no repeated key; a second tester found it. Batch jobs and stored plans never call that method. Now any insert-only call decides, the writer fails at any other row, and a stored plan must state it.
 

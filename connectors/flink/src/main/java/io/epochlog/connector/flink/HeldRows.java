@@ -21,12 +21,13 @@ import org.jspecify.annotations.Nullable;
  * record's fields other meanings, as after two fields of a Tuple are swapped, so the values that
  * were stored replace those of the restored record.
  */
-final class HeldRows<T> {
+public final class HeldRows<T> {
   private final RowMapper<T> mapper;
   private final RowBatch rows;
   private final KeyHasher keyHasher;
 
-  HeldRows(Schema schema, RowMapper<T> mapper) {
+  /** Creates an encoder with scratch memory of its own. */
+  public HeldRows(Schema schema, RowMapper<T> mapper) {
     this.mapper = mapper;
     rows = new RowBatch(schema);
     keyHasher = new KeyHasher(schema);
@@ -46,7 +47,8 @@ final class HeldRows<T> {
         && keyHasher.computeHash(rows, 0) == keyHash;
   }
 
-  byte[] encodeValues(T record) {
+  /** Returns the values by the log's columns, which a change of the record type does not move. */
+  public byte[] encodeValues(T record) {
     mapRecord(record, null);
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     int columnCount = rows.getSchema().getColumnCount();
@@ -70,6 +72,15 @@ final class HeldRows<T> {
       }
     }
     return output.toByteArray();
+  }
+
+  /** Returns a result of {@link #encodeValues} as one row, which is valid until the next call. */
+  public RowBatch decodeValues(byte[] values) {
+    rows.clear();
+    RowBuilder row = rows.beginRow();
+    applyValues(values, rows.getSchema(), row);
+    row.endRow(Operation.INSERT, 0);
+    return rows;
   }
 
   /**

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * One operator's use of the client that the tasks of a Flink job share within a task manager. The
  * last lease closes the client, so no thread outlives the job's class loader. Thread-safe.
  */
-final class LogLease implements AutoCloseable {
+public final class LogLease implements AutoCloseable {
   private static final Map<Key, SharedClient> CLIENTS = new HashMap<>();
 
   private record Key(JobID flinkJob, LogAddress address) {}
@@ -21,7 +21,8 @@ final class LogLease implements AutoCloseable {
   private final SharedClient shared;
   private boolean closed;
 
-  LogLease(JobID flinkJob, LogAddress address) {
+  /** Takes a lease, and does not connect yet. */
+  public LogLease(JobID flinkJob, LogAddress address) {
     key = new Key(flinkJob, address);
     synchronized (CLIENTS) {
       shared = CLIENTS.computeIfAbsent(key, unused -> new SharedClient(address));
@@ -30,7 +31,7 @@ final class LogLease implements AutoCloseable {
   }
 
   /** Connects, unless another lease has. The caller must not close the client. */
-  LogClient getClient() {
+  public LogClient getClient() {
     return shared.connection.get();
   }
 

@@ -3,7 +3,13 @@ package io.epochlog.connector.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.core.row.Operation;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -25,6 +31,13 @@ import org.junit.jupiter.api.Timeout;
 @Tag("oldest-flink")
 class SqlSourceIT {
   private static final String COLUMNS = "id BIGINT, total BIGINT";
+  private static final String KEYED_COLUMNS = COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED";
+  private static final String KEYED_SCHEMA =
+      "key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]";
+  private static final String TIMED_COLUMNS =
+      "columns: [{name: id, type: int64}, {name: created_at, type: timestamp}]";
+  private static final String EVENT_TIME_COLUMNS =
+      "created_at TIMESTAMP(6) NOT NULL, event_time AS CAST(created_at AS TIMESTAMP(3)), WATERMARK FOR event_time AS event_time";
 
   @AutoClose private static LogFixture fixture;
 
@@ -81,14 +94,14 @@ class SqlSourceIT {
 
   @Test
   void readsUpdatesOnlyIfTheTableDeclaresThem() throws Exception {
-    submitJob("key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]");
+    submitJob(KEYED_SCHEMA);
     createTable(COLUMNS, fixture.getConfigFile(), "")
         .executeSql("INSERT INTO t SELECT id, COUNT(*) FROM (VALUES 7, 7) AS v (id) GROUP BY id")
         .await();
 
     for (TableEnvironment tables :
         List.of(
-            createSource(COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED", ""),
+            createSource(KEYED_COLUMNS, ""),
             createSource(COLUMNS, ", 'scan.changelog-mode' = 'retract'"))) {
       assertThat(collectRows(tables, "SELECT * FROM t", 3))
           .map(Row::toString)
@@ -96,6 +109,98 @@ class SqlSourceIT {
     }
     assertThatThrownBy(() -> collectRows(createSource(COLUMNS, ""), "SELECT * FROM t", 3))
         .hasStackTraceContaining("the table expects only inserts");
+  }
+
+  /** Flink drops each UPDATE_BEFORE of a table with a key if its next operator accepts upserts. */
+  @Test
+  void retractionWithoutASuccessorBecomesADelete() throws Exception {
+    submitJob(KEYED_SCHEMA);
+    createTable(COLUMNS, fixture.getConfigFile(), "")
+        .executeSql(
+            "INSERT INTO t SELECT id, COUNT(*) FROM (VALUES 7, 7, 7) AS v (id) GROUP BY id HAVING COUNT(*) < 3")
+        .await();
+
+    assertThat(
+            collectRows(
+                createSource(KEYED_COLUMNS, ", 'scan.changelog-mode' = 'retract'"),
+                "SELECT * FROM t",
+                4))
+        .map(Row::toString)
+        .containsExactly("+I[7, 1]", "-U[7, 1]", "+U[7, 2]", "-D[7, 2]");
+  }
+
+  @Test
+  void upsertTableWithAWatermarkReadsDeletes() throws Exception {
+    submitJob("key: [id], " + TIMED_COLUMNS);
+    writeEpochs(
+        writer -> {
+          writer.writeRow(Operation.INSERT, row -> row.setLong(0, 7).setLong(1, 0));
+          writer.writeRow(Operation.DELETE, row -> row.setLong(0, 7));
+        });
+
+    assertThat(
+            collectRows(
+                createSource("id BIGINT PRIMARY KEY NOT ENFORCED, " + EVENT_TIME_COLUMNS, ""),
+                "SELECT id FROM t",
+                2))
+        .map(Row::toString)
+        .containsExactly("+I[7]", "-D[7]");
+  }
+
+  /** The source gets an epoch by vnodes, and each of them spans all the epoch's windows. */
+  @Test
+  void windowsKeepAllRowsOfALongEpoch() throws Exception {
+    int windowCount = 10;
+    int keyCount = 300;
+    submitJob("key: [id], " + TIMED_COLUMNS);
+    writeEpochs(
+        writer -> {
+          for (long index = 0; index < windowCount * keyCount; index++) {
+            long id = index % keyCount;
+            Instant time = Instant.ofEpochSecond(index / keyCount);
+            writer.writeRow(Operation.INSERT, row -> row.setLong(0, id).setTimestamp(1, time));
+          }
+        },
+        writer ->
+            writer.writeRow(
+                Operation.INSERT,
+                row -> row.setLong(0, 0).setTimestamp(1, Instant.ofEpochSecond(windowCount + 1))));
+    TableEnvironment tables = createSource("id BIGINT, " + EVENT_TIME_COLUMNS, "");
+    tables
+        .getConfig()
+        .set("parallelism.default", "1")
+        .set("pipeline.auto-watermark-interval", "1ms");
+
+    // The digest makes the epoch outlast many watermark intervals.
+    List<Row> windows =
+        collectRows(
+            tables,
+            """
+            SELECT COUNT(*), MAX(MD5(REPEAT(CAST(id AS STRING), 3000)))
+            FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end
+            """,
+            windowCount);
+
+    assertThat(windows).map(row -> row.getField(0)).containsOnly((long) keyCount);
+  }
+
+  private interface EpochWriter {
+    void writeRows(LogWriter writer) throws InterruptedException;
+  }
+
+  private void writeEpochs(EpochWriter... epochs) throws InterruptedException {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
+      Checkpoint last = log.getInitialCheckpoint();
+      log.restoreCheckpoint(last);
+      try (LogWriter writer = log.openWriter()) {
+        for (EpochWriter epoch : epochs) {
+          epoch.writeRows(writer);
+          last = log.createCheckpoint(last, List.of(writer.stageCut()));
+          log.commitCheckpoint(last);
+        }
+      }
+    }
   }
 
   private void submitJob(String schema) throws IOException {

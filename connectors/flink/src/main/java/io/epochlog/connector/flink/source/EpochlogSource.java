@@ -11,6 +11,7 @@ import org.apache.flink.api.connector.source.SplitEnumerator;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.api.java.typeutils.ResultTypeQueryable;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a job's consumer, exactly once and in order within each vnode. Each completed checkpoint
@@ -24,6 +25,7 @@ public final class EpochlogSource<T>
   private final String consumerName;
   private final TypeInformation<T> type;
   private final RowReader<T> rowReader;
+  private final @Nullable UpdateResolver<T> resolver;
 
   /**
    * Creates a source.
@@ -36,10 +38,25 @@ public final class EpochlogSource<T>
       String consumerName,
       TypeInformation<T> type,
       RowReader<T> rowReader) {
-    address = new LogAddress(configFile, jobName);
+    this(new LogAddress(configFile, jobName), consumerName, type, rowReader, null);
+  }
+
+  private EpochlogSource(
+      LogAddress address,
+      String consumerName,
+      TypeInformation<T> type,
+      RowReader<T> rowReader,
+      @Nullable UpdateResolver<T> resolver) {
+    this.address = address;
     this.consumerName = consumerName;
     this.type = type;
     this.rowReader = rowReader;
+    this.resolver = resolver;
+  }
+
+  /** Returns a source for a Flink table with a key, which must not get half of an update. */
+  public EpochlogSource<T> withUpdateResolver(UpdateResolver<T> newResolver) {
+    return new EpochlogSource<>(address, consumerName, type, rowReader, newResolver);
   }
 
   @Override
@@ -59,7 +76,8 @@ public final class EpochlogSource<T>
         address
             .createReaderConfig(consumerName)
             .withPart(context.getIndexOfSubtask(), context.currentParallelism()),
-        rowReader);
+        rowReader,
+        resolver);
   }
 
   @Override

@@ -2,17 +2,16 @@ package io.epochlog.connector.flink.source;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.consumer.ReaderConfig;
-import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -40,13 +39,14 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   /** What the fetch thread passes to the task thread. */
   private interface Step<T> {
-    /** Emits at most one record, and returns whether the step is complete. */
+    /** Emits at most one record or update, and returns whether the step is complete. */
     boolean runStep(ReaderOutput<T> output);
   }
 
   private final SourceReaderContext context;
   private final ReaderConfig config;
   private final RowReader<T> rowReader;
+  private final @Nullable UpdateResolver<T> resolver;
   private final BlockingQueue<Step<T>> steps = new ArrayBlockingQueue<>(QUEUE_CAPACITY);
   private final ExecutorService fetchThread =
       Executors.newSingleThreadExecutor(
@@ -62,11 +62,15 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   private @Nullable Step<T> currentStep;
   private @Nullable Barrier lastBarrier;
-  private int firstVnode;
-  private long[] nextSequences = new long[0];
+  private @Nullable RecordEmitter<T> emitter;
   private boolean hasEnded;
 
-  SubtaskReader(SourceReaderContext context, ReaderConfig config, RowReader<T> rowReader) {
+  SubtaskReader(
+      SourceReaderContext context,
+      ReaderConfig config,
+      RowReader<T> rowReader,
+      @Nullable UpdateResolver<T> resolver) {
+    this.resolver = resolver;
     this.context = context;
     this.config = config;
     this.rowReader = rowReader;
@@ -80,6 +84,10 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   @Override
   public void notifyNoMoreSplits() {}
+
+  /** Flink aligns watermarks by pausing the whole subtask, whose splits are not independent. */
+  @Override
+  public void pauseOrResumeSplits(Collection<String> paused, Collection<String> resumed) {}
 
   @Override
   public void start() {
@@ -120,9 +128,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
       return restored;
     }
     barriersByCheckpointId.put(checkpointId, lastBarrier);
-    return List.of(
-        new ReadProgress(
-            lastBarrier.getPosition(), firstVnode, List.copyOf(Longs.asList(nextSequences))));
+    return List.of(requireNonNull(emitter).getProgress(lastBarrier.getPosition()));
   }
 
   /**
@@ -152,7 +158,16 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     try {
       LogReader open = openReader(positions);
       reader = open;
-      addAction(() -> startVnodes(open.getVnodes(), open.getStart()));
+      addStep(
+          output -> {
+            verifyRestoredRows(open);
+            emitter =
+                new RecordEmitter<>(
+                    new EpochOutput<>(output), resolver, open.getVnodes(), restored);
+            lastBarrier = open.getStart();
+            restored = List.of();
+            return true;
+          });
       LogReader.Handler handler =
           new LogReader.Handler() {
             @Override
@@ -166,7 +181,11 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
             @Override
             public void handleBarrier(Barrier barrier) {
-              addAction(() -> lastBarrier = barrier);
+              addAction(
+                  () -> {
+                    requireNonNull(emitter).endEpoch();
+                    lastBarrier = barrier;
+                  });
             }
           };
       while (!fetchThread.isShutdown() && !open.hasEnded()) {
@@ -194,24 +213,19 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     }
   }
 
-  private void startVnodes(VnodeRange vnodes, Barrier start) {
-    firstVnode = vnodes.start();
-    nextSequences = new long[vnodes.getSize()];
+  private void verifyRestoredRows(LogReader open) {
     for (ReadProgress entry : restored) {
-      int end = Math.min(vnodes.end(), entry.firstVnode() + entry.nextSequences().size());
-      for (int vnode = Math.max(firstVnode, entry.firstVnode()); vnode < end; vnode++) {
-        long stored = entry.nextSequences().get(vnode - entry.firstVnode());
-        if (requireNonNull(reader).hasLostRows(entry.position(), vnode, stored)) {
+      for (int index = 0; index < entry.nextSequences().size(); index++) {
+        int vnode = entry.firstVnode() + index;
+        if (open.getVnodes().contains(vnode)
+            && open.hasLostRows(entry.position(), vnode, entry.nextSequences().get(index))) {
           throw new SuppressRestartsException(
               new IllegalStateException(
                   "the state of consumer %s has rows of vnode %d from checkpoints that the coordinators have lost; restore a savepoint that is not later than the coordinators' backup, or rebuild the output with a new consumer"
                       .formatted(config.consumerName(), vnode)));
         }
-        nextSequences[vnode - firstVnode] = Math.max(nextSequences[vnode - firstVnode], stored);
       }
     }
-    lastBarrier = start;
-    restored = List.of();
   }
 
   private void addAction(Runnable action) {
@@ -252,9 +266,8 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     @Override
     public boolean runStep(ReaderOutput<T> output) {
       T record = records.get(index);
-      if (record != null && sequences[index] >= nextSequences[vnodes[index] - firstVnode]) {
-        nextSequences[vnodes[index] - firstVnode] = sequences[index] + 1;
-        output.collect(record);
+      if (record != null) {
+        requireNonNull(emitter).addRecord(record, vnodes[index], sequences[index]);
       }
       return ++index == vnodes.length;
     }

@@ -32,6 +32,9 @@ public final class EpochlogTableFactory
       ConfigOptions.key("scan.changelog-mode")
           .enumType(EpochlogTableSource.Mode.class)
           .noDefaultValue();
+  static final ConfigOption<PlanVersion> PLAN_VERSION =
+      ConfigOptions.key("plan-version").enumType(PlanVersion.class).defaultValue(PlanVersion.V0_5);
+  static final ConfigOption<Boolean> IGNORE_EARLIER_ROWS = createFlag("sink.ignore-earlier-rows");
   static final ConfigOption<Boolean> INSERT_ONLY =
       ConfigOptions.key("sink.insert-only").booleanType().noDefaultValue();
   static final ConfigOption<Boolean> START_WITHOUT_STATE = createFlag("sink.start-without-state");
@@ -58,6 +61,8 @@ public final class EpochlogTableFactory
         CONSUMER,
         CHANGELOG_MODE,
         FactoryUtil.SINK_PARALLELISM,
+        PLAN_VERSION,
+        IGNORE_EARLIER_ROWS,
         INSERT_ONLY,
         START_WITHOUT_STATE,
         DISCARD_PENDING_CHECKPOINT,
@@ -98,10 +103,10 @@ public final class EpochlogTableFactory
     List<TableColumn> columns =
         TableColumn.matchColumns(getRowType(context), schema, TableColumn.Direction.READ);
     List<String> primaryKey = getPrimaryKey(context);
-    List<TableColumn> keyColumns =
+    TableKey key =
         primaryKey.isEmpty()
-            ? List.of()
-            : TableKey.matchKey(columns, primaryKey, schema.key()).columns();
+            ? new TableKey(List.of())
+            : TableKey.matchKey(columns, primaryKey, schema.key());
     EpochlogTableSource.Mode mode =
         options
             .getOptional(CHANGELOG_MODE)
@@ -109,8 +114,10 @@ public final class EpochlogTableFactory
                 primaryKey.isEmpty()
                     ? EpochlogTableSource.Mode.APPEND
                     : EpochlogTableSource.Mode.UPSERT);
-    return new EpochlogTableSource(
-        options, getRowType(context), new EpochlogTableSource.Reader(columns, keyColumns, mode));
+    TableReader reader = new TableReader(columns, key, mode);
+    return options.get(PLAN_VERSION) == PlanVersion.V0_4
+        ? new EpochlogTableSource(options, getRowType(context), reader)
+        : new WatermarkedTableSource(options, getRowType(context), reader);
   }
 
   private ReadableConfig validateOptions(Context context) {

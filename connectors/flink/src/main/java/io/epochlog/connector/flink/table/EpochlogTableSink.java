@@ -1,8 +1,7 @@
 package io.epochlog.connector.flink.table;
 
 import io.epochlog.connector.flink.EpochlogSink;
-import io.epochlog.connector.flink.RowMapper;
-import io.epochlog.core.row.RowBuilder;
+import io.epochlog.connector.flink.LogAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,8 +52,11 @@ final class EpochlogTableSink implements DynamicTableSink {
   }
 
   /**
-   * Flink 2 repairs the order of a key's changes, as after a join, only for an upsert stream. So a
-   * table with a primary key requests that, and a {@link RetractionGenerator} completes it.
+   * Accepts what the query has, so that each update comes with its {@code UPDATE_BEFORE} and each
+   * delete with its whole row. From Flink 2.2, the planner adds the materializer that orders a
+   * key's changes after a join only for a sink that accepts upserts. It asks about that with a mode
+   * that lacks {@code UPDATE_BEFORE}, so a table with a primary key must not answer with a
+   * constant.
    */
   @Override
   public ChangelogMode getChangelogMode(ChangelogMode requestedMode) {
@@ -64,7 +66,15 @@ final class EpochlogTableSink implements DynamicTableSink {
     }
     // Flink 2 also asks about all kinds, whatever the input has.
     isInsertOnly = Objects.requireNonNullElse(isInsertOnly, false);
-    return hasPrimaryKey ? ChangelogMode.upsert() : ChangelogMode.all();
+    if (!hasPrimaryKey) {
+      return ChangelogMode.all();
+    }
+    if (options.get(EpochlogTableFactory.PLAN_VERSION) == PlanVersion.V0_4) {
+      return ChangelogMode.upsert();
+    }
+    ChangelogMode.Builder modeWithWholeDeletes = ChangelogMode.newBuilder();
+    requestedMode.getContainedKinds().forEach(modeWithWholeDeletes::addContainedKind);
+    return modeWithWholeDeletes.build();
   }
 
   @Override
@@ -114,9 +124,8 @@ final class EpochlogTableSink implements DynamicTableSink {
         options
             .getOptional(FactoryUtil.SINK_PARALLELISM)
             .orElse(input.getExecutionEnvironment().getParallelism());
-    options
-        .getOptional(FactoryUtil.SINK_PARALLELISM)
-        .ifPresent(new QueryOperators(input.getTransformation())::preserveOperatorIds);
+    QueryOperators operators = new QueryOperators(input.getTransformation());
+    options.getOptional(FactoryUtil.SINK_PARALLELISM).ifPresent(operators::preserveOperatorIds);
     if (!hasUpdates || !hasPrimaryKey) {
       return input
           .sinkTo(hasUpdates ? createSink() : createSink().withInsertOnlyInput())
@@ -130,8 +139,7 @@ final class EpochlogTableSink implements DynamicTableSink {
         .getPartitioner()
         .disableUnalignedCheckpoints();
     return keyed
-        .process(new RetractionGenerator(key, input.getType()), input.getType())
-        .name("Retraction generator")
+        .transform("Retraction generator", input.getType(), createGenerator(operators))
         .uid(uid + ": retractions")
         .setParallelism(parallelism)
         .sinkTo(createSink().withPartitionedInput())
@@ -140,13 +148,34 @@ final class EpochlogTableSink implements DynamicTableSink {
         .setParallelism(parallelism);
   }
 
+  private RetractionGenerator createGenerator(QueryOperators operators) {
+    boolean isStoredPlan = isInsertOnly == null;
+    PlanVersion version =
+        options
+            .getOptional(EpochlogTableFactory.PLAN_VERSION)
+            .orElse(isStoredPlan ? null : PlanVersion.V0_5);
+    boolean hasUnorderedRanks = operators.hasRank() && !operators.endsWithMaterializer();
+    if (hasUnorderedRanks && version == null) {
+      throw new ValidationException(
+          "Flink does not tell the sink of a stored plan whether its Top-N sends UPDATE_BEFORE rows; set 'plan-version' to '0.5', or to '0.4' if that release compiled the plan");
+    }
+    return new RetractionGenerator(
+        new LogAddress(
+            options.get(EpochlogTableFactory.CONFIG), options.get(EpochlogTableFactory.JOB)),
+        key,
+        new TableMapper(columns),
+        new GeneratorStart(options, columns, operators, version),
+        /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
+        /* hasUpdatesAsDeletes= */ operators.hasJoin());
+  }
+
   private EpochlogSink<RowData> createSink() {
     EpochlogSink<RowData> sink =
         new EpochlogSink<>(
             options.get(EpochlogTableFactory.CONFIG),
             options.get(EpochlogTableFactory.JOB),
             key,
-            new Mapper(columns));
+            new TableMapper(columns));
     sink =
         options
             .getOptional(EpochlogTableFactory.UPDATE_TIMEOUT)
@@ -161,14 +190,5 @@ final class EpochlogTableSink implements DynamicTableSink {
     return options.get(EpochlogTableFactory.DELETE_ON_UPDATE_TIMEOUT)
         ? sink.withDeleteOnUpdateTimeout()
         : sink;
-  }
-
-  private record Mapper(List<TableColumn> columns) implements RowMapper<RowData> {
-    @Override
-    public void setColumns(RowData record, RowBuilder row) {
-      for (TableColumn column : columns) {
-        column.writeValue(record, row);
-      }
-    }
   }
 }

@@ -1,74 +1,179 @@
 package io.epochlog.connector.flink.table;
 
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.connector.flink.LogAddress;
+import io.epochlog.connector.flink.LogLease;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
-import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.api.common.state.ValueState;
-import org.apache.flink.api.common.state.ValueStateDescriptor;
-import org.apache.flink.api.common.typeinfo.TypeInformation;
-import org.apache.flink.api.common.typeinfo.Types;
+import java.util.Map;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
-import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.runtime.state.StateInitializationContext;
+import org.apache.flink.runtime.state.VoidNamespace;
+import org.apache.flink.runtime.state.VoidNamespaceSerializer;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.InternalTimer;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.operators.Triggerable;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.RowKind;
-import org.apache.flink.util.Collector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns an upsert stream into a changelog in which each update and delete retracts the whole former
- * row. A grouped sink needs that, and may be added after the rows are written.
+ * Turns the changes of a table with a primary key into a changelog in which each update and delete
+ * retracts the whole former row, and both halves of an update are adjacent. A grouped sink needs
+ * that, and may be added after the rows are written. The input may omit any {@code UPDATE_BEFORE}.
  */
-@SuppressWarnings("NullAway.Init") // Flink calls open before any other method.
-final class RetractionGenerator extends KeyedProcessFunction<Integer, RowData, RowData> {
+@SuppressWarnings("NullAway.Init") // Flink calls initializeState before any other method.
+final class RetractionGenerator extends AbstractStreamOperator<RowData>
+    implements OneInputStreamOperator<RowData, RowData>, Triggerable<Integer, VoidNamespace> {
   private static final long serialVersionUID = 1L;
+  private static final int MAX_PENDING_RETRACTION_COUNT = 4096;
 
+  private final LogAddress address;
   private final TableKey key;
-  private final TypeInformation<RowData> type;
+  private final TableMapper mapper;
+  private final GeneratorStart start;
+
+  /** Whether each row is retracted, but possibly after its successor was added. */
+  private final boolean hasLateRetractions;
+
+  /** Whether a delete may be the first half of an update. */
+  private final boolean hasUpdatesAsDeletes;
+
+  private transient LogLease log;
   private transient TypeSerializer<RowData> serializer;
+  private transient CurrentRows currentRows;
+  private transient boolean hasAllKeys;
 
-  /** The current row of each key that has this hash code. */
-  private transient ValueState<List<RowData>> currentRows;
+  /** In order of arrival. Each waits for its key's next row, but not beyond a barrier. */
+  private transient Map<List<Object>, RowData> pendingRetractionsByKey;
 
-  RetractionGenerator(TableKey key, TypeInformation<RowData> type) {
+  RetractionGenerator(
+      LogAddress address,
+      TableKey key,
+      TableMapper mapper,
+      GeneratorStart start,
+      boolean hasLateRetractions,
+      boolean hasUpdatesAsDeletes) {
+    this.address = address;
     this.key = key;
-    this.type = type;
+    this.mapper = mapper;
+    this.start = start;
+    this.hasLateRetractions = hasLateRetractions;
+    this.hasUpdatesAsDeletes = hasUpdatesAsDeletes;
   }
 
   @Override
-  public void open(OpenContext context) {
-    serializer = getRuntimeContext().createSerializer(type);
-    currentRows =
-        getRuntimeContext().getState(new ValueStateDescriptor<>("current-rows", Types.LIST(type)));
+  public void initializeState(StateInitializationContext context) throws Exception {
+    super.initializeState(context);
+    log = new LogLease(getRuntimeContext().getJobInfo().getJobId(), address);
+    LogClient client = log.getClient();
+    serializer = getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader());
+    pendingRetractionsByKey = new LinkedHashMap<>();
+    boolean hasKeyedState =
+        !getContainingTask()
+            .getEnvironment()
+            .getTaskStateManager()
+            .prioritizedOperatorState(getOperatorID())
+            .getJobManagerManagedKeyedState()
+            .isEmpty();
+    GeneratorStart.Result result =
+        start.verifyStart(
+            context,
+            hasKeyedState,
+            () -> client.createSession("", 0).fetchHead(0).checkpoint().getEpoch() > 0);
+    hasAllKeys = result.hasAllKeys();
+    currentRows = new CurrentRows(context.getKeyedStateStore(), client.getSchema(), key, mapper);
+    if (result.needsMigration()) {
+      currentRows.migrateRows(getKeyedStateBackend(), serializer);
+    }
+  }
+
+  /** The state of release 0.4.0 has this timer service, which Flink can store only once started. */
+  @Override
+  public void open() throws Exception {
+    super.open();
+    getInternalTimerService("user-timers", VoidNamespaceSerializer.INSTANCE, this);
   }
 
   @Override
-  public void processElement(RowData record, Context context, Collector<RowData> output)
-      throws IOException {
-    List<RowData> rows =
-        Objects.requireNonNullElseGet(currentRows.value(), () -> new ArrayList<>(1));
-    RowKind kind = record.getRowKind();
-    RowData former = removeRow(rows, record);
-    if (former != null) {
-      former.setRowKind(kind == RowKind.DELETE ? RowKind.DELETE : RowKind.UPDATE_BEFORE);
-      output.collect(former);
+  public void onEventTime(InternalTimer<Integer, VoidNamespace> timer) {}
+
+  @Override
+  public void onProcessingTime(InternalTimer<Integer, VoidNamespace> timer) {}
+
+  @Override
+  public void processElement(StreamRecord<RowData> element) throws IOException {
+    RowData record = element.getValue();
+    CurrentRows.Entry former = currentRows.removeEntry(record);
+    if (record.getRowKind() == RowKind.INSERT || record.getRowKind() == RowKind.UPDATE_AFTER) {
+      addRow(record, former);
+    } else if (former != null && former.replacedRowCount() > 0) {
+      currentRows.addEntry(new CurrentRows.Entry(former.row(), former.replacedRowCount() - 1));
+    } else if (former != null) {
+      retractRow(former.row(), record.getRowKind());
+    } else if (!hasAllKeys) {
+      retractRow(serializer.copy(record), record.getRowKind());
     }
-    if (kind == RowKind.INSERT || kind == RowKind.UPDATE_AFTER) {
-      RowData current = serializer.copy(record);
-      current.setRowKind(former == null ? kind : RowKind.UPDATE_AFTER);
-      rows.add(current);
-      output.collect(current);
-    }
-    currentRows.update(rows.isEmpty() ? null : rows);
   }
 
-  private @Nullable RowData removeRow(List<RowData> rows, RowData record) {
-    for (int index = 0; index < rows.size(); index++) {
-      if (key.hasSameKey(rows.get(index), record)) {
-        return rows.remove(index);
-      }
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpointId) {
+    emitPendingRetractions(0);
+  }
+
+  @Override
+  public void finish() {
+    emitPendingRetractions(0);
+  }
+
+  @Override
+  public void close() throws Exception {
+    try (LogLease unused = log) {
+      super.close();
     }
-    return null;
+  }
+
+  private void addRow(RowData record, CurrentRows.@Nullable Entry former) throws IOException {
+    int replacedRowCount = former != null && hasLateRetractions ? former.replacedRowCount() + 1 : 0;
+    currentRows.addEntry(new CurrentRows.Entry(record, replacedRowCount));
+    RowData retraction =
+        former != null ? former.row() : pendingRetractionsByKey.remove(key.getValues(record));
+    if (retraction != null) {
+      retraction.setRowKind(RowKind.UPDATE_BEFORE);
+      emitRecord(retraction);
+      record.setRowKind(RowKind.UPDATE_AFTER);
+    }
+    emitRecord(record);
+  }
+
+  private void retractRow(RowData row, RowKind kind) {
+    row.setRowKind(kind);
+    List<Object> keyValues = key.getValues(row);
+    RowData earlier = pendingRetractionsByKey.remove(keyValues);
+    if (earlier != null) {
+      emitRecord(earlier);
+    }
+    if (kind == RowKind.DELETE && !hasUpdatesAsDeletes) {
+      emitRecord(row);
+    } else {
+      pendingRetractionsByKey.put(keyValues, row);
+      emitPendingRetractions(MAX_PENDING_RETRACTION_COUNT);
+    }
+  }
+
+  private void emitPendingRetractions(int retainedCount) {
+    Iterator<RowData> retractions = pendingRetractionsByKey.values().iterator();
+    while (pendingRetractionsByKey.size() > retainedCount) {
+      emitRecord(retractions.next());
+      retractions.remove();
+    }
+  }
+
+  private void emitRecord(RowData record) {
+    output.collect(new StreamRecord<>(record));
   }
 }

@@ -43,12 +43,16 @@ record TableKey(List<TableColumn> columns) implements KeySelector<RowData, Integ
     return hashCode;
   }
 
-  boolean hasSameKey(RowData first, RowData second) {
+  /** Returns equal lists exactly for equal keys. They may refer to {@code record}. */
+  List<Object> getValues(RowData record) {
+    List<Object> values = new ArrayList<>(columns.size());
     for (TableColumn column : columns) {
-      if (!column.getKeyValue(first).equals(column.getKeyValue(second))) {
-        return false;
-      }
+      values.add(column.getKeyValue(record));
     }
-    return true;
+    return values;
+  }
+
+  boolean hasSameKey(RowData first, RowData second) {
+    return getValues(first).equals(getValues(second));
   }
 }

@@ -1,0 +1,91 @@
+package io.epochlog.connector.flink.table;
+
+import io.epochlog.connector.flink.HeldRows;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.flink.api.common.state.KeyedStateStore;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.ListSerializer;
+import org.apache.flink.api.java.tuple.Tuple2;
+import org.apache.flink.runtime.state.KeyedStateBackend;
+import org.apache.flink.runtime.state.VoidNamespace;
+import org.apache.flink.runtime.state.VoidNamespaceSerializer;
+import org.apache.flink.table.data.RowData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The current row of each key, in Flink's keyed state. The values are stored by the log's columns,
+ * so a restored table may reorder its columns or have more.
+ */
+final class CurrentRows {
+  /**
+   * A key's row.
+   *
+   * @param replacedRowCount the key's earlier rows whose retractions have not arrived
+   */
+  record Entry(RowData row, int replacedRowCount) {}
+
+  private final TableKey key;
+  private final TableMapper mapper;
+  private final HeldRows<RowData> codec;
+
+  /** The encoded entry of each key that has the current hash code. */
+  private final ValueState<List<Tuple2<byte[], Integer>>> state;
+
+  CurrentRows(KeyedStateStore store, Schema schema, TableKey key, TableMapper mapper) {
+    this.key = key;
+    this.mapper = mapper;
+    codec = new HeldRows<>(schema, mapper);
+    state =
+        store.getState(
+            new ValueStateDescriptor<>(
+                "current-values",
+                Types.LIST(
+                    Types.<Tuple2<byte[], Integer>>TUPLE(
+                        PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO, Types.INT))));
+  }
+
+  /** Converts the state of release 0.4.0, which has the values by the table's field indexes. */
+  void migrateRows(KeyedStateBackend<?> backend, TypeSerializer<RowData> serializer)
+      throws Exception {
+    backend.applyToAllKeys(
+        VoidNamespace.INSTANCE,
+        VoidNamespaceSerializer.INSTANCE,
+        new ValueStateDescriptor<>("current-rows", new ListSerializer<>(serializer)),
+        (hashCode, former) -> {
+          for (RowData row : former.value()) {
+            addEntry(new Entry(row, 0));
+          }
+          former.clear();
+        });
+  }
+
+  /** Removes and returns the entry that has the key of {@code record}. */
+  @Nullable Entry removeEntry(RowData record) throws IOException {
+    List<Tuple2<byte[], Integer>> entries = Objects.requireNonNullElse(state.value(), List.of());
+    for (int index = 0; index < entries.size(); index++) {
+      RowData row = mapper.readRecord(codec.decodeValues(entries.get(index).f0), 0);
+      if (key.hasSameKey(row, record)) {
+        int replacedRowCount = entries.remove(index).f1;
+        state.update(entries.isEmpty() ? null : entries);
+        return new Entry(row, replacedRowCount);
+      }
+    }
+    return null;
+  }
+
+  /** Adds an entry for a key that has none. */
+  void addEntry(Entry entry) throws IOException {
+    List<Tuple2<byte[], Integer>> entries =
+        Objects.requireNonNullElseGet(state.value(), () -> new ArrayList<>(1));
+    entries.add(Tuple2.of(codec.encodeValues(entry.row()), entry.replacedRowCount()));
+    state.update(entries);
+  }
+}

@@ -1,0 +1,344 @@
+package io.epochlog.connector.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.api.java.functions.KeySelector;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.runtime.util.EnvironmentInformation;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.table.api.Schema;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.connector.ChangelogMode;
+import org.apache.flink.table.data.GenericRowData;
+import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
+import org.apache.flink.table.types.logical.BigIntType;
+import org.apache.flink.types.Row;
+import org.apache.flink.types.RowKind;
+import org.apache.flink.util.Collector;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * The changelog that the SQL sink saves for a table with a primary key. A change is written as
+ * Flink prints it, such as {@code -U[1, 10, 0]}.
+ */
+@Timeout(300)
+@Tag("oldest-flink")
+class SqlRetractionIT {
+  private static final String KEYLESS_COLUMNS = "id BIGINT NOT NULL, total BIGINT, fees BIGINT";
+  private static final String COLUMNS = KEYLESS_COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED";
+  private static final String COPY = "SELECT * FROM changes";
+  private static final String SUMS = "SELECT id, SUM(total), SUM(fees) FROM changes GROUP BY id";
+  private static final String START_WITHOUT_STATE = ", 'sink.start-without-state' = 'true'";
+  private static final int END_OF_INPUT = Integer.MAX_VALUE;
+
+  @AutoClose private static LogFixture fixture;
+
+  private final Configuration configuration = LogFixture.createFlinkConfiguration();
+  private String jobName;
+  private List<String> changes = List.of();
+  private ChangelogMode inputMode = ChangelogMode.all();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    fixture = new LogFixture();
+  }
+
+  @BeforeEach
+  void submitJob() throws IOException {
+    configuration.setString("table.exec.sink.require-on-conflict", "false");
+    jobName =
+        fixture.submitJob(
+            "1GiB",
+            """
+            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}, {name: fees, type: int64}]}
+            sinks: [{name: local, type: sqlite, path: %s.db, table: t}, {name: reader, type: consumer}]
+            """
+                .formatted(fixture.getNextJobName()));
+  }
+
+  @Test
+  void joinRetractsARowThatStopsMeetingItsCondition() throws Exception {
+    setInserts("+I[1, 60, 100]", "+I[2, 60, 100]", "+I[1, 60, 100]", "+I[2, 10, 100]");
+    String query =
+        """
+        SELECT a.id, a.total, b.fees FROM (SELECT id, SUM(total) AS total FROM changes GROUP BY id) a
+        JOIN (SELECT id, MAX(fees) AS fees FROM changes GROUP BY id) b ON a.id = b.id WHERE a.total <= b.fees
+        """;
+
+    runAndStop(COLUMNS, query, 2);
+    runToEnd(COLUMNS, "", query);
+
+    assertThat(readCurrentRows()).containsExactly("[2, 70, 100]");
+  }
+
+  /** An outer join sends each update as a delete and an insert. */
+  @Test
+  void updateBehindAnOuterJoinStaysAnUpdate() throws Exception {
+    setInserts("+I[1, 60, 5]", "+I[1, 10, 7]");
+
+    runToEnd(
+        COLUMNS,
+        "",
+        """
+        SELECT a.id, a.total, b.fees FROM (SELECT id, SUM(total) AS total FROM changes GROUP BY id) a
+        LEFT JOIN (SELECT id, MAX(fees) AS fees FROM changes GROUP BY id) b ON a.id = b.id
+        """);
+
+    assertThat(readCurrentRows()).containsExactly("[1, 70, 7]");
+    assertThat(readLog()).noneMatch(change -> change.startsWith("-D"));
+  }
+
+  /** A key that moves up gets its new rank before the former one is retracted. */
+  @Test
+  void topNRetractsDisplacedRows() throws Exception {
+    setInserts(
+        "+I[1, 10, 0]",
+        "+I[2, 20, 0]",
+        "+I[3, 30, 0]",
+        "+I[4, 40, 0]",
+        "+I[2, 30, 0]",
+        "+I[4, -35, 0]");
+
+    runToEnd(
+        COLUMNS,
+        "",
+        """
+        SELECT id, total, id_rank FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY total DESC) AS id_rank
+          FROM (SELECT id, SUM(total) AS total FROM changes GROUP BY id)) WHERE id_rank <= 3
+        """);
+
+    assertThat(readCurrentRows())
+        .containsExactlyInAnyOrder("[2, 50, 1]", "[3, 30, 2]", "[1, 10, 3]");
+  }
+
+  @Test
+  void secondRunRetractsTheRowsOfTheFirst() throws Exception {
+    changes = List.of("-D[9, 0, 0]", "+I[1, 10, 0]", "+I[2, 20, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("-D[1, 10, 0]", "-U[2, 20, 0]", "+U[2, 25, 0]");
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[2, 25, 0]");
+  }
+
+  @Test
+  void secondRunIsRefusedIfFlinkWouldDropItsDeletes() throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]");
+
+    assertThatThrownBy(() -> runToEnd(COLUMNS, START_WITHOUT_STATE, COPY))
+        .hasStackTraceContaining("sink.ignore-earlier-rows");
+    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'sink.ignore-earlier-rows' = 'true'", COPY);
+
+    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[1, 10, 0]", "[2, 20, 0]");
+  }
+
+  @Test
+  void primaryKeyCanBeAddedAtARestoreUnlessFlinkWouldDropRetractions() throws Exception {
+    setInserts("+I[1, 500, 1]", "+I[1, 500, 1]");
+    runAndStop(KEYLESS_COLUMNS, SUMS, 1);
+
+    configuration.setString("table.exec.sink.upsert-materialize", "FORCE");
+    assertThatThrownBy(() -> runToEnd(COLUMNS, "", SUMS))
+        .hasStackTraceContaining("sink.ignore-earlier-rows");
+    configuration.removeKey("table.exec.sink.upsert-materialize");
+    runToEnd(COLUMNS, "", SUMS);
+
+    assertThat(readCurrentRows()).containsExactly("[1, 1000, 2]");
+  }
+
+  @Test
+  void retractionsKeepTheirColumnsIfTheTableChanges() throws Exception {
+    changes = List.of("+I[1, 500, 1]", "-U[1, 500, 1]", "+U[1, 1000, 2]");
+    runAndStop(COLUMNS, COPY, 1);
+    String key = "id BIGINT PRIMARY KEY NOT ENFORCED";
+
+    assertThatThrownBy(() -> runToEnd(key + ", fees BIGINT", "", "SELECT id, fees FROM changes"))
+        .hasStackTraceContaining("the restored rows have the column total");
+    runToEnd("fees BIGINT, total BIGINT, " + key, "", "SELECT fees, total, id FROM changes");
+
+    assertThat(readLog()).isEqualTo(changes);
+  }
+
+  @Test
+  void deleteByKeyPassesANotNullColumn() throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]", "-D[1, null, null]");
+
+    runToEnd(COLUMNS.replace("total BIGINT", "total BIGINT NOT NULL"), "", COPY);
+
+    assertThat(readLog()).containsExactly("+I[1, 10, 0]", "-D[1, 10, 0]");
+  }
+
+  /** From Flink 2.1, the plan of that release lacks the operator that normalizes the input. */
+  @Test
+  void restoresTheStateOfRelease04() throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]", "+I[2, 20, 0]", "+U[1, 15, 0]", "-D[2, null, null]");
+    stopAtIndex(startJobOfRelease04(2), 2);
+    if (EnvironmentInformation.getVersion().startsWith("1.")) {
+      inputMode = ChangelogMode.all();
+      runToEnd(COLUMNS, "", COPY);
+    } else {
+      assertThatThrownBy(() -> runToEnd(COLUMNS, "", COPY))
+          .hasStackTraceContaining("set 'plan-version' to '0.4'");
+      runToEnd(COLUMNS, ", 'plan-version' = '0.4'", COPY);
+    }
+
+    assertThat(readCurrentRows()).containsExactly("[1, 15, 0]");
+  }
+
+  private void setInserts(String... inserts) {
+    inputMode = ChangelogMode.insertOnly();
+    changes = List.of(inserts);
+  }
+
+  private void runToEnd(String columns, String options, String query) throws Exception {
+    startJob(columns, options, query, END_OF_INPUT).getJobExecutionResult().get();
+  }
+
+  private void runAndStop(String columns, String query, int index) {
+    stopAtIndex(startJob(columns, "", query, index), index);
+  }
+
+  private void stopAtIndex(JobClient job, int index) {
+    await().atMost(Duration.ofMinutes(2)).until(() -> IndexSource.getCheckpointedIndex() == index);
+    configuration.setString("execution.state-recovery.path", fixture.stopWithSavepoint(job));
+  }
+
+  private JobClient startJob(String columns, String options, String query, int idleIndex) {
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
+    Schema.Builder schema =
+        Schema.newBuilder()
+            .column("id", "BIGINT NOT NULL")
+            .column("total", "BIGINT")
+            .column("fees", "BIGINT");
+    if (!inputMode.containsOnly(RowKind.INSERT)) {
+      schema.primaryKey("id");
+    }
+    tables.createTemporaryView(
+        "changes",
+        tables.fromChangelogStream(addChanges(environment, idleIndex), schema.build(), inputMode));
+    tables.executeSql(
+        "CREATE TABLE t (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)"
+            .formatted(columns, fixture.getConfigFile(), jobName, options));
+    return tables.executeSql("INSERT INTO t " + query).getJobClient().orElseThrow();
+  }
+
+  /** Has the operator ids and the state of that release's SQL sink. */
+  private JobClient startJobOfRelease04(int idleIndex) throws Exception {
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(configuration);
+    KeySelector<RowData, Integer> key = row -> Long.hashCode(row.getLong(0));
+    String uid = "epochlog sink " + jobName;
+    addChanges(environment, idleIndex)
+        .<RowData>map(
+            row -> GenericRowData.of(row.getField(0), row.getField(1), row.getField(2)),
+            PositionalRowStore.TYPE)
+        .keyBy(key, Types.INT)
+        .process(new PositionalRowStore(), PositionalRowStore.TYPE)
+        .uid(uid + ": retractions")
+        .sinkTo(
+            new EpochlogSink<>(
+                    fixture.getConfigFile(),
+                    jobName,
+                    key,
+                    (record, row) ->
+                        row.setLong(0, record.getLong(0))
+                            .setLong(1, record.getLong(1))
+                            .setLong(2, record.getLong(2)))
+                .withPartitionedInput())
+        .uid(uid);
+    return environment.executeAsync();
+  }
+
+  private DataStream<Row> addChanges(StreamExecutionEnvironment environment, int idleIndex) {
+    List<String> texts = changes;
+    return IndexSource.addSource(environment, texts.size(), idleIndex)
+        .map(
+            index -> parseChange(texts.get(index.intValue())),
+            Types.ROW_NAMED(
+                new String[] {"id", "total", "fees"}, Types.LONG, Types.LONG, Types.LONG))
+        .setParallelism(1);
+  }
+
+  private static Row parseChange(String text) {
+    return Row.ofKind(
+        Stream.of(RowKind.values())
+            .filter(kind -> text.startsWith(kind.shortString()))
+            .findAny()
+            .orElseThrow(),
+        Stream.of(text.substring(3, text.length() - 1).split(", ", -1))
+            .map(value -> value.equals("null") ? null : Long.valueOf(value))
+            .toArray());
+  }
+
+  private List<String> readLog() throws InterruptedException {
+    return fixture.readRows(jobName, "reader").stream().map(Row::toString).toList();
+  }
+
+  /** Checks that each retraction has a present row, and that no key ever has two. */
+  private List<String> readCurrentRows() throws InterruptedException {
+    List<String> rows = new ArrayList<>();
+    for (String change : readLog()) {
+      String row = change.substring(2);
+      if (change.startsWith("+")) {
+        String keyPrefix = row.substring(0, row.indexOf(' '));
+        assertThat(rows).as("before %s", change).noneMatch(other -> other.startsWith(keyPrefix));
+        rows.add(row);
+      } else {
+        assertThat(rows.remove(row)).as("%s has a row", change).isTrue();
+      }
+    }
+    return rows;
+  }
+
+  private static final class PositionalRowStore
+      extends KeyedProcessFunction<Integer, RowData, RowData> {
+    static final TypeInformation<RowData> TYPE =
+        InternalTypeInfo.ofFields(new BigIntType(false), new BigIntType(), new BigIntType());
+    private static final long serialVersionUID = 1L;
+
+    private transient ValueState<List<RowData>> rows;
+
+    @Override
+    public void open(OpenContext context) {
+      rows =
+          getRuntimeContext()
+              .getState(new ValueStateDescriptor<>("current-rows", Types.LIST(TYPE)));
+    }
+
+    @Override
+    public void processElement(RowData row, Context context, Collector<RowData> output)
+        throws IOException {
+      rows.update(new ArrayList<>(List.of(row)));
+      output.collect(row);
+    }
+  }
+}
