@@ -71,7 +71,7 @@ public abstract class SqlKeyOrderContract {
     private long acceptedEpoch;
 
     private Job(ConnectorOptions options) {
-      ConnectorOptions upsert = options.withOption("table", "events").withOption("mode", "upsert");
+      ConnectorOptions upsert = options.withOption("table", "events").withOption("mode", options.getString("mode", "upsert"));
       sink =
           (KeyOrderCheckingSink)
               ConnectorRegistry.load().getSinkFactory(upsert.getType()).createSink(upsert, SCHEMA);
@@ -143,8 +143,8 @@ public abstract class SqlKeyOrderContract {
       closeConnections();
     }
 
-    private void closeConnections() {
-      driversByVnode.values().forEach(SinkDriver::close);
+    /** Makes the next row open a new connection. */
+    public void closeConnections() { driversByVnode.values().forEach(SinkDriver::close);
       driversByVnode.clear();
     }
 
@@ -300,15 +300,64 @@ public abstract class SqlKeyOrderContract {
     assertStops(() -> first.commitRow(INSERT, "shared", 2, 4));
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"INSERT", "DELETE"})
-  void stopsAtAMovedKeyThatALaterJobHasWritten(Operation operation) throws Exception {
-    Job first = createJob(TableKind.CREATED_BY_SINK);
-    first.commitRow(INSERT, "shared", 0, 5);
-    new Job(getConnectionOptions()).commitRow(operation, "shared", 2, 1);
+  static Stream<Arguments> listLaterJobs() {
+    return Stream.of(
+        Arguments.of("mode", "upsert", true, INSERT),
+        Arguments.of("mode", "upsert", true, DELETE),
+        Arguments.of("mode", "upsert", false, INSERT),
+        Arguments.of("version_column", "version", false, DELETE),
+        Arguments.of("mode", "increment", false, INSERT));
+  }
 
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to", () -> assertStops(() -> first.commitRow(INSERT, "shared", 1, 4)));
+  @ParameterizedTest
+  @MethodSource("listLaterJobs")
+  void stopsAtAMovedKeyThatALaterJobHasWritten(
+      String option, String value, boolean checksOrder, Operation operation) throws Exception {
+    Job first = createJob(TableKind.CREATED_BY_SINK);
+    first.commitRow(DELETE, "inserted_again", 2, 1);
+    first.barrierEpochs = List.of(1L);
+    List<String> keys = List.of("inserted_again", "shared");
+    for (String key : keys) {
+      first.commitRow(INSERT, key, 0, 5);
+    }
+    // Its connection predates the later job.
+    first.getDriver(1, 4);
+    Job later = new Job(getConnectionOptions().withOption(option, value));
+    for (int epoch = 6; epoch <= 7; epoch++) {
+      try (SinkDriver unchecked = later.record.createDriver(0)) {
+        SinkDriver driver = checksOrder ? later.getDriver(1, epoch) : unchecked;
+        if (!checksOrder) {
+          driver.claimVnodes();
+        }
+        for (String key : List.of("inserted_again", "shared", "new")) {
+          driver.setEpoch(epoch).addChange(operation, 1, key, 9);
+        }
+        driver.commitRows();
+      }
+    }
+
+    for (String key : keys) {
+      assertStops(() -> first.commitRow(INSERT, key, 1, 4));
+    }
+    for (String key : List.of("inserted_again", "shared", "new")) {
+      first.commitRow(INSERT, key, 0, 8);
+    }
+    assertThat(readRows()).containsExactly("inserted_again=8", "new=8", "shared=8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3, 5})
+  void stopsAtAMovedKeyThatADroppedJobHasDeleted(long deleteEpoch) throws Exception {
+    Job dropped = createJob(TableKind.CREATED_BY_SINK);
+    dropped.commitRow(INSERT, "other", 0, 1);
+    dropped.commitRow(DELETE, "a", 0, deleteEpoch);
+    dropped.closeConnections();
+    dropped.record.dropJob();
+    Job successor = new Job(getConnectionOptions());
+
+    successor.commitRow(INSERT, "a", 0, 5);
+
+    assertStops(() -> successor.commitRow(INSERT, "a", 1, 4));
   }
 
   @Test
@@ -322,8 +371,9 @@ public abstract class SqlKeyOrderContract {
       later.setEpoch(2).addRow(0, "shared", 2).commitRows();
     }
 
-    ExpectedFailure.assertFailsWith(
-        "sink accept-order", () -> first.commitRow(INSERT, "shared", 1, 3));
+    first.commitRow(INSERT, "shared", 1, 3);
+
+    assertThat(readRows()).containsExactly("shared=3");
   }
 
   @Test
@@ -433,6 +483,11 @@ public abstract class SqlKeyOrderContract {
     return new Job(getConnectionOptions().withOption("buffer_size", "0"));
   }
 
+  /** Creates a job for the table {@code events}. */
+  protected Job createJob(ConnectorOptions options) {
+    return new Job(options);
+  }
+
   /** Asserts that {@code call} stops the sink, with the way on and without the key. */
   protected static void assertStops(ThrowingCallable call) {
     assertThatExceptionOfType(SinkException.class)
@@ -469,7 +524,8 @@ public abstract class SqlKeyOrderContract {
     return values;
   }
 
-  private String findPositionTable() throws SQLException {
+  /** Returns the name of the first position table. */
+  protected String findPositionTable() throws SQLException {
     return queryColumn(getTableNamesSql()).stream()
         .filter(name -> name.startsWith("epochlog_positions_"))
         .findFirst()

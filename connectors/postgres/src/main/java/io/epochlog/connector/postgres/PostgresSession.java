@@ -100,6 +100,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable KeyedTarget keyedTarget;
   private boolean mergesKeys;
   private Optional<PositionColumns> positionColumns = Optional.empty();
+  private Optional<PositionColumns> positionReader = Optional.empty();
   private boolean hasCrossKeyConstraint;
   private boolean hasWrittenRows;
 
@@ -267,8 +268,9 @@ final class PostgresSession implements SqlSession {
                 target, sqlOptions, guard, prologue, /* checksKeyOrder= */ rules != null);
     hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
+    positionReader = writer.findPositionColumns();
     if (rules != null && !mergesKeys) {
-      positionColumns = writer.findPositionColumns();
+      positionColumns = positionReader;
     }
     if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
       return LegacyKeyCheck.wrapWriter(writer, target);
@@ -296,6 +298,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public Optional<PositionColumns> findPositionColumns() {
     return positionColumns;
+  }
+
+  @Override
+  public Optional<PositionColumns> findPositionReader() {
+    return positionReader;
   }
 
   @Override

@@ -124,4 +124,41 @@ final class PostgresKeyOrderTest extends SqlKeyOrderContract {
 
     assertStops(() -> job.commitRow(INSERT, "a", 1, 1));
   }
+
+  @Test
+  void checksBesideALaterJobWhoseProgressTableIsInAnotherSchema() throws Exception {
+    Job first = createJob(TableKind.CREATED_BY_SINK);
+    first.commitRow(INSERT, "kept", 0, 2);
+    first.commitRow(INSERT, "moved", 0, 2);
+    executeSql("CREATE SCHEMA other");
+    try {
+      Job later = createJob(getConnectionOptions().withOption("progress_table", "other.progress"));
+      later.commitRow(INSERT, "kept", 1, 3);
+      later.commitRow(INSERT, "moved", 1, 3);
+
+      first.commitRow(INSERT, "kept", 0, 4);
+      assertStops(() -> first.commitRow(INSERT, "moved", 1, 1));
+    } finally {
+      executeSql("DROP SCHEMA other CASCADE");
+    }
+  }
+
+  @Test
+  void stopsALaterJobUntilItMayWriteThePositionsOfTheFirst() throws Exception {
+    Job first = createJob(TableKind.CREATED_BY_SINK);
+    first.commitRow(INSERT, "a", 0, 2);
+    String positionTable = findPositionTable();
+    Job later =
+        createJob(
+            PostgresFixture.createLoader(server, server.getPort()).withOption("lock_timeout", "25s"));
+    executeSql("GRANT ALL ON events, epochlog_progress TO loader");
+
+    assertThatThrownBy(() -> later.commitRow(INSERT, "a", 1, 3))
+        .hasMessageContainingAll("GRANT SELECT, INSERT, UPDATE", positionTable);
+    later.closeConnections();
+    executeSql("GRANT SELECT, INSERT, UPDATE ON %s TO loader".formatted(positionTable));
+    later.commitRow(INSERT, "a", 1, 3);
+
+    assertStops(() -> first.commitRow(INSERT, "a", 1, 1));
+  }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import java.util.List;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
@@ -29,6 +30,10 @@ final class KeyDigests {
   UUID computeDigest(RowBatch rows, int row) {
     // The lowest bit keeps every key apart from the header.
     return new UUID(hasher.computeHash(rows, row), hasher.computeSecondHash(rows, row) | 1);
+  }
+
+  List<UUID> listDigests(RowBatch rows, int[] rowIndexes) {
+    return Arrays.stream(rowIndexes).mapToObj(row -> computeDigest(rows, row)).toList();
   }
 
   /** Returns the distinct high halves of the rows' digests, in ascending order. */

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import java.util.ArrayList;
 import io.epochlog.client.connector.KeyPosition;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.PositionTable.Entry;
@@ -21,7 +22,7 @@ import java.util.UUID;
  * Where that is not exact, all connections switch to recording every key in the latter.
  */
 final class KeyPositions {
-  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+  static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
 
   private final SqlSession session;
   private final Connection connection;
@@ -56,8 +57,10 @@ final class KeyPositions {
 
       long lastForeignEpoch =
           columns.isEmpty() ? Long.MAX_VALUE : findLastForeignEpoch(columns.get());
-      KeyPosition encoded = new KeyPosition(0, lastForeignEpoch);
-      table.writeEntries(List.of(new Entry(PositionTable.HEADER_DIGEST, encoded, null)), "false");
+      if (lastForeignEpoch < Long.MAX_VALUE) {
+        table.lockEntries(otherLogs.stream().map(log -> PositionTable.getEndedLogDigest(log.logId())).toList());
+      }
+      table.createHeader(lastForeignEpoch);
     }
     header = readHeader(table, name);
     if (columns.isEmpty() || header.lastForeignEpoch() == Long.MAX_VALUE) {
@@ -66,22 +69,21 @@ final class KeyPositions {
   }
 
   /**
-   * Returns whether another running log may compare its rows with the target's position columns. A
-   * log that creates its position table after this call sees the caller's record, and never does.
-   * Runs in auto-commit mode.
+   * Returns those of {@code otherLogs} that run and may compare their rows with the target's position
+   * columns. A log that creates its position table after this call sees the caller's record, and
+   * never does. Runs in auto-commit mode.
    */
-  static boolean areColumnsUsedByOtherLog(
-      SqlSession session, SinkTables tables, TableOwnership ownership)
-      throws SQLException, SinkException {
-    for (OtherLog log : ownership.listOtherLogs()) {
-      TableName other = PositionTable.createName(log.logId(), tables.target(), tables.progress());
+  static List<OtherLog> selectColumnUsers(SqlSession session, Connection connection, List<OtherLog> otherLogs)
+      throws SQLException {
+    List<OtherLog> users = new ArrayList<>();
+    for (OtherLog log : otherLogs) {
       if (!log.hasEnded()
-          && !session.describeTable(other).isEmpty()
-          && mayUseColumns(session.createPositionTable(other))) {
-        return true;
+          && session.getShardReader().isListed(connection, log.positionTable())
+          && mayUseColumns(session.createPositionTable(log.positionTable()))) {
+        users.add(log);
       }
     }
-    return false;
+    return users;
   }
 
   private static boolean mayUseColumns(PositionTable other) throws SQLException {
@@ -133,31 +135,17 @@ final class KeyPositions {
         "the sink now records every key in table %s, and repeats its transaction".formatted(name));
   }
 
-  /**
-   * Returns the digests with one of {@code highHalves} whose position in the target may be another
-   * log's.
-   */
-  Set<UUID> findKeysOfOtherLogs(long[] highHalves) throws SQLException {
-    Set<UUID> found = new HashSet<>();
-    for (OtherLog log : otherLogs) {
-      TableName other = PositionTable.createName(log.logId(), tables.target(), tables.progress());
-      PositionTable otherTable = session.createPositionTable(other);
-      if (!session.describeTable(other).isEmpty() && !preservesColumns(otherTable)) {
-        found.addAll(otherTable.readPositions(highHalves).keySet());
-      }
-    }
-    return found;
+  /** Implements {@link StoredPositions#lockPositions} for this log. */
+  StoredPositions.Lookup lockPositions(RowBuffer rows, int[] rowIndexes, List<UUID> keyDigests)
+      throws SQLException {
+    return new StoredPositions(session, table, otherLogs)
+        .lockPositions(rows, rowIndexes, keyDigests, findColumns(), header.lastForeignEpoch());
   }
 
   /** Records that this log leaves the target's columns to another. Runs in auto-commit mode. */
   void startPreservingColumns() throws SQLException {
     startRecordingAllKeys();
     table.lockEntries(List.of(PositionTable.PRESERVES_COLUMNS_DIGEST));
-  }
-
-  private static boolean preservesColumns(PositionTable other) throws SQLException {
-    UUID marker = PositionTable.PRESERVES_COLUMNS_DIGEST;
-    return other.readPositions(new long[] {marker.getMostSignificantBits()}).containsKey(marker);
   }
 
   /** No connection writes a row before the header exists, so the scan sees only earlier rows. */

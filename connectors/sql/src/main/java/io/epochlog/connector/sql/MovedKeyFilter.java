@@ -36,9 +36,7 @@ record MovedKeyFilter(KeyPositions positions, KeyDigests digests, KeyOrderRule r
   private void selectRows(RowBuffer rows, int[] rowIndexes, BitSet appliedRows)
       throws SQLException {
     List<UUID> keyDigests =
-        Arrays.stream(rowIndexes)
-            .mapToObj(row -> digests.computeDigest(rows.getRows(), row))
-            .toList();
+        digests.listDigests(rows.getRows(), rowIndexes);
     Map<UUID, KeyPosition> stored = lockPositions(rows, rowIndexes, keyDigests);
     Map<UUID, Entry> entries = new HashMap<>();
     for (int index = 0; index < rowIndexes.length; index++) {
@@ -64,20 +62,11 @@ record MovedKeyFilter(KeyPositions positions, KeyDigests digests, KeyOrderRule r
   /** Locks the keys, and returns the position of each one's last applied row. */
   private Map<UUID, KeyPosition> lockPositions(
       RowBuffer rows, int[] rowIndexes, List<UUID> keyDigests) throws SQLException {
-    PositionTable table = positions.getTable();
-    table.lockEntries(keyDigests);
-    long[] highHalves = digests.listHighHalves(rows.getRows(), rowIndexes);
-    Map<UUID, KeyPosition> stored = new HashMap<>(table.readPositions(highHalves));
-    Optional<PositionColumns> columns = positions.findColumns();
-    if (columns.isEmpty()) {
-      return stored;
-    }
-    Map<Integer, KeyPosition> targetPositions = columns.get().readPositions(rows, rowIndexes);
-    Set<UUID> sharedDigests = positions.findKeysOfOtherLogs(highHalves);
+    StoredPositions.Lookup lookup = positions.lockPositions(rows, rowIndexes, keyDigests);
+    Map<UUID, KeyPosition> stored = new HashMap<>(lookup.entries());
     for (int index = 0; index < rowIndexes.length; index++) {
-      KeyPosition position = targetPositions.getOrDefault(rowIndexes[index], NO_POSITION);
-      if (position.epoch() > positions.getHeader().lastForeignEpoch()
-          && !sharedDigests.contains(keyDigests.get(index))) {
+      KeyPosition position = lookup.targetPositions().get(keyDigests.get(index));
+      if (position != null) {
         long rowEpoch = rows.getEpoch(rowIndexes[index]);
         stored.merge(
             keyDigests.get(index),

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import java.util.List;
 import com.google.common.hash.Hashing;
 import io.epochlog.client.connector.KeyPosition;
 import io.epochlog.core.id.LogId;
@@ -64,6 +65,22 @@ public interface PositionTable {
     return new TableName(progressTable.schema(), "epochlog_positions_" + digest.substring(0, 32));
   }
 
+  /**
+   * Returns the digest of a row that exists once another log may have replaced the position of the
+   * key {@code keyDigest} in the target. From then on, only the key's entry counts.
+   */
+  static UUID getHandoverDigest(UUID keyDigest) {
+    return new UUID(keyDigest.getMostSignificantBits(), keyDigest.getLeastSignificantBits() & ~1L);
+  }
+
+  /**
+   * Returns the digest of a row that exists if {@code logId} had ended when the header was written,
+   * so that {@link Header#lastForeignEpoch} covers its positions.
+   */
+  static UUID getEndedLogDigest(LogId logId) {
+    return new UUID(logId.value().getLeastSignificantBits() | Long.MIN_VALUE, 0);
+  }
+
   /** Returns an upsert of {@code rowsSql} that replaces an entry if {@code condition} holds. */
   static String buildUpsertSql(TableName table, String rowsSql, String condition) {
     return """
@@ -107,6 +124,16 @@ public interface PositionTable {
                 new UUID(row.getLong(1), row.getLong(2)),
                 new KeyPosition(row.getInt(3), row.getLong(4))));
     return positions;
+  }
+
+  /** Returns whether the row {@code digest} exists. */
+  default boolean hasEntry(UUID digest) throws SQLException {
+    return readPositions(new long[] {digest.getMostSignificantBits()}).containsKey(digest);
+  }
+
+  /** Writes the header, unless it exists. */
+  default void createHeader(long lastForeignEpoch) throws SQLException {
+    writeEntries(List.of(new Entry(HEADER_DIGEST, new KeyPosition(0, lastForeignEpoch), null)), "false");
   }
 
   /**

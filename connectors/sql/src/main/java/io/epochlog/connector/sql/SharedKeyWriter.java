@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * Records the keys of a sink that does not check key order, for another log's sink that does. That
- * sink would otherwise take the {@code _vnode} and {@code _epoch} of these rows for its own.
+ * Records the keys of a sink that does not check key order, for another log's sink that does. A
+ * worker of release 0.4.0, which knows no {@link PositionHandover}, would otherwise take the {@code _vnode} and {@code _epoch} of these rows for its own.
  */
 record SharedKeyWriter(RowWriter upserts, PositionTable table, KeyDigests digests)
     implements RowWriter {
@@ -16,7 +16,7 @@ record SharedKeyWriter(RowWriter upserts, PositionTable table, KeyDigests digest
     upserts.writeRows(rows, rowIndexes);
     for (int[] part : KeyTable.splitRows(rowIndexes)) {
       table.lockEntries(
-          Arrays.stream(part).mapToObj(row -> digests.computeDigest(rows.getRows(), row)).toList());
+          digests.listDigests(rows.getRows(), part));
     }
   }
 

@@ -100,6 +100,9 @@ public interface SqlSession {
    */
   Optional<PositionColumns> findPositionColumns();
 
+  /** Is present if the table of a keyed mode has position columns, whoever checks them. */
+  Optional<PositionColumns> findPositionReader();
+
   /** Creates the access to the position table {@code name}, without I/O. */
   PositionTable createPositionTable(TableName name);
 

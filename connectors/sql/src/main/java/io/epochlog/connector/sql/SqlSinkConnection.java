@@ -322,7 +322,7 @@ public final class SqlSinkConnection implements SinkConnection {
             opened,
             options,
             tables,
-            columns -> createWriter(opened, tables, columns),
+            new WriterAssembler(session, opened, options, claim, tables, ownership, keyOrderRules),
             deadLetters,
             initialColumnCount);
     if (options.mode() == WriteMode.UPSERT) {
@@ -333,50 +333,6 @@ public final class SqlSinkConnection implements SinkConnection {
               session.mergesKeys() || session.findRolledBackRows().isPresent());
     }
     return store;
-  }
-
-  private RowWriter createWriter(Connection opened, SinkTables tables, List<ColumnMapping> columns)
-      throws SQLException, SinkException {
-    boolean preservesPositions = options.isGrouped() && isSharedWithCheckingSink(tables);
-    RowWriter writer =
-        session.createRowWriter(
-            tables,
-            preservesPositions
-                ? ColumnMapping.preserveMetadata(columns, options.schema().getColumnCount())
-                : columns,
-            keyOrderRules);
-    Supplier<KeyOrderRule> rules = options.keyOrder().hasVersion() ? null : keyOrderRules;
-    if (rules == null && (options.isGrouped() || !isSharedWithCheckingSink(tables))) {
-      return writer;
-    }
-    KeyPositions positions =
-        new KeyPositions(
-            session,
-            opened,
-            new TableCatalog(session, opened, options),
-            tables,
-            claim.logId(),
-            requireNonNull(ownership));
-    KeyDigests digests = new KeyDigests(options.schema());
-    if (rules == null) {
-      return new SharedKeyWriter(writer, positions.getTable(), digests);
-    }
-    if (preservesPositions) {
-      positions.startPreservingColumns();
-    } else if (rules.get().acceptedEpoch() > 0) {
-      positions.startRecordingAllKeys();
-    }
-    BitSet lastValueColumns = new BitSet();
-    if (options.isGrouped()) {
-      options.streamLatestValueIndexes().forEach(lastValueColumns::set);
-    }
-    return new KeyOrderWriter(writer, opened, positions, digests, rules, lastValueColumns);
-  }
-
-  private boolean isSharedWithCheckingSink(SinkTables tables) throws SQLException, SinkException {
-    return (options.keepsLastRow() || options.isGrouped())
-        && OwnershipChecks.isRecording(claim)
-        && KeyPositions.areColumnsUsedByOtherLog(session, tables, requireNonNull(ownership));
   }
 
   private int getSubmittedColumnCount() {

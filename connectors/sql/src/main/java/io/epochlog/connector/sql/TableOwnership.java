@@ -46,7 +46,7 @@ final class TableOwnership {
   private static final Set<String> MISSING_OBJECT_STATES = Set.of("42P01", "3F000");
 
   /** Another log whose rows the table may have. */
-  record OtherLog(LogId logId, boolean hasEnded) {}
+  record OtherLog(LogId logId, boolean hasEnded, TableName positionTable) {}
 
   /** What a decision depends on, and another sink can change. */
   private record Facts(
@@ -229,18 +229,18 @@ final class TableOwnership {
    * Returns the other logs that are recorded as writers of the table. Runs between transactions.
    */
   List<OtherLog> listOtherLogs() throws SQLException, SinkException {
-    Map<String, Boolean> endedByLogId = new TreeMap<>();
+    Map<String, OtherLog> logsByTable = new TreeMap<>();
     for (TableWriter writer : new TableWriters(location, fetchKnownSinks()).getWriters()) {
       if (!writer.belongsTo(claim.logId()) && !writer.record().getLogId().isEmpty()) {
-        endedByLogId.merge(
-            writer.record().getLogId(),
-            writer.hasEnded() || writer.hasMoved(),
-            Boolean::logicalAnd);
+        LogId logId = LogId.parse(writer.record().getLogId());
+        TableName table = PositionTable.createName(logId, location.table(), writer.progressTable().name());
+        logsByTable.merge(
+            table.toString(),
+            new OtherLog(logId, writer.hasEnded() || writer.hasMoved(), table),
+            (first, second) -> first.hasEnded() ? second : first);
       }
     }
-    return endedByLogId.entrySet().stream()
-        .map(entry -> new OtherLog(LogId.parse(entry.getKey()), entry.getValue()))
-        .toList();
+    return List.copyOf(logsByTable.values());
   }
 
   /** Returns whether the table is recorded to have had no row when this sink got it. */

@@ -34,8 +34,7 @@ record TargetLocation(
 
   /** Is {@link #hasTable} for a schema that the role may not use. */
   boolean isListed(TableName name) throws SQLException {
-    return reader.findTables(connection, name.name()).stream()
-        .anyMatch(found -> found.name().mayEqual(name));
+    return reader.isListed(connection, name);
   }
 
   List<String> listTableIds(TableName name) throws SQLException {

@@ -55,6 +55,9 @@ final class SqliteRowWriter implements RowWriter {
   private final @Nullable String updateSql;
   private final @Nullable String deleteSql;
   private final @Nullable String lookupSql;
+  private final @Nullable SqlitePositionColumns positionReader;
+
+  /** Null unless the statements compare positions. */
   private final @Nullable SqlitePositionColumns positions;
 
   /**
@@ -100,8 +103,7 @@ final class SqliteRowWriter implements RowWriter {
             .mapToInt(columns::indexOf)
             .toArray();
     Optional<PositionColumns.Names> names = PositionColumns.Names.findNames(columns, options);
-    positions =
-        checksKeyOrder && names.isPresent()
+    positionReader = options.mode() != WriteMode.APPEND && names.isPresent()
             ? new SqlitePositionColumns(
                 connection,
                 table,
@@ -109,6 +111,7 @@ final class SqliteRowWriter implements RowWriter {
                 (expressions, rows, row) ->
                     bindRow(buildLookupSql(expressions), rows, row).executeQuery())
             : null;
+    positions = checksKeyOrder ? positionReader : null;
     groupRowCount = Math.max(1, APPEND_PARAMETER_COUNT / converters.length);
     String tuple = "(" + String.join(", ", Collections.nCopies(converters.length, "?")) + ")";
     groupSql = buildInsertSql(String.join(", ", Collections.nCopies(groupRowCount, tuple)));
@@ -135,6 +138,10 @@ final class SqliteRowWriter implements RowWriter {
 
   Optional<PositionColumns> findPositionColumns() {
     return Optional.ofNullable(positions);
+  }
+
+  Optional<PositionColumns> findPositionReader() {
+    return Optional.ofNullable(positionReader);
   }
 
   @Override

@@ -304,6 +304,11 @@ final class SqliteSession implements SqlSession {
   }
 
   @Override
+  public Optional<PositionColumns> findPositionReader() {
+    return requireNonNull(rowWriter).findPositionReader();
+  }
+
+  @Override
   public PositionTable createPositionTable(TableName name) {
     return new SqlitePositionTable(requireNonNull(connection), name);
   }

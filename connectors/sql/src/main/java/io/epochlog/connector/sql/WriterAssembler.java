@@ -1,0 +1,92 @@
+package io.epochlog.connector.sql;
+
+import io.epochlog.client.connector.SinkException;
+import java.sql.Connection;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.ownership.OwnershipChecks;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
+import io.epochlog.client.connector.KeyOrderRule;
+import java.util.List;
+import java.util.BitSet;
+import io.epochlog.connector.sql.TableOwnership.OtherLog;
+
+/**
+ * Wraps a session's writer in what this log's check of key order needs, and the checks of the other
+ * logs that write its table.
+ *
+ * @param ownership null in a dry run
+ * @param keyOrderRules null unless the connection checks key order
+ */
+record WriterAssembler(
+    SqlSession session,
+    Connection connection,
+    SqlSinkOptions options,
+    SinkClaim claim,
+    SinkTables tables,
+    @Nullable TableOwnership ownership,
+    @Nullable Supplier<KeyOrderRule> keyOrderRules)
+    implements TargetTable.WriterFactory {
+  @Override
+  public RowWriter createWriter(List<ColumnMapping> columns) throws SQLException, SinkException {
+    List<OtherLog> otherLogs =
+        options.mode() != WriteMode.APPEND && OwnershipChecks.isRecording(claim)
+            ? requireNonNull(ownership).listOtherLogs()
+            : List.of();
+    List<OtherLog> columnUsers = KeyPositions.selectColumnUsers(session, connection, otherLogs);
+    boolean preservesPositions = options.isGrouped() && !columnUsers.isEmpty();
+    RowWriter writer =
+        addOwnCheck(
+            session.createRowWriter(
+                tables,
+                preservesPositions
+                    ? ColumnMapping.preserveMetadata(columns, options.schema().getColumnCount())
+                    : columns,
+                keyOrderRules),
+            /* isShared= */ !columnUsers.isEmpty());
+    if (preservesPositions || columnUsers.isEmpty()) {
+      return writer;
+    }
+    List<OtherLog> allLogs = new ArrayList<>(otherLogs);
+    allLogs.add(
+        new OtherLog(
+            claim.logId(),
+            /* hasEnded= */ false,
+            PositionTable.createName(claim.logId(), tables.target(), tables.progress())));
+    return PositionHandover.wrapWriter(
+        writer, session, connection, new KeyDigests(options.schema()), columnUsers, allLogs);
+  }
+
+  /** {@code isShared} is true if another log checks key order with the target's columns. */
+  private RowWriter addOwnCheck(RowWriter writer, boolean isShared) throws SQLException {
+    Supplier<KeyOrderRule> rules = options.keyOrder().hasVersion() ? null : keyOrderRules;
+    if (rules == null && !(isShared && options.mode() == WriteMode.UPSERT)) {
+      return writer;
+    }
+    KeyPositions positions =
+        new KeyPositions(
+            session,
+            connection,
+            new TableCatalog(session, connection, options),
+            tables,
+            claim.logId(),
+            requireNonNull(ownership));
+    KeyDigests digests = new KeyDigests(options.schema());
+    if (rules == null) {
+      return new SharedKeyWriter(writer, positions.getTable(), digests);
+    }
+    if (isShared && options.isGrouped()) {
+      positions.startPreservingColumns();
+    } else if (rules.get().acceptedEpoch() > 0) {
+      positions.startRecordingAllKeys();
+    }
+    BitSet lastValueColumns = new BitSet();
+    if (options.isGrouped()) {
+      options.streamLatestValueIndexes().forEach(lastValueColumns::set);
+    }
+    return new KeyOrderWriter(writer, connection, positions, digests, rules, lastValueColumns);
+  }
+}
