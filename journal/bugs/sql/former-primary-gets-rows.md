@@ -16,7 +16,7 @@ That alone still loses rows: the first confirmation on the former primary releas
 
 An independent model tester of this fix broke its first version twice. That timed the 60 s by the probes of the lane's own host, so probes that could not log in stopped all release. And after a pause it trusted the other host's answer from before the pause, which lost 14,815 of 50,000 rows. `ReturnPeriod` now follows the lanes' own connections, and an answer counts for 10 s.
 
-**Not fixable:** a promoted standby that no worker reaches. The former primary holds no trace of the promotion, so a dead standby and a promoted one behind a partition give the sink the same answers. Only waiting for every host is safe, and then one dead standby stops all release. The former primary gets rows in that time, and after 60 s the log releases them. Keeping them until disks are short was considered and not built. Every ordinary failover leaves a dead host in the URL, so each would fill the disks, and the rows would still be on the wrong server when `job wait` ends.
+**Left open at first, and [fixed later](silent-host-releases-rows.md):** a promoted standby that no worker reaches. The former primary holds no trace of the promotion, so a dead standby and a promoted one behind a partition give the sink the same answers. Only waiting for every host is safe, and then one dead standby stops all release. The former primary gets rows in that time, and after 60 s the log releases them. Keeping them until disks are short was considered and not built. Every ordinary failover leaves a dead host in the URL, so each would fill the disks, and the rows would still be on the wrong server when `job wait` ends.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One more login for each worker and host at each confirmation, and one for each h
 
 ## Test
 
-`PostgresFailoverTest`; `ReturnPeriodTest`; `SinkFailureTest.deliversButConfirmsNothingWhileAFailoverIsSuspected`. The expected failure is in `confirmsNothingWhileAHostHasNotReturnedFromAnOutage`.
+`PostgresFailoverTest`; `ReturnPeriodTest`; `SinkFailureTest.deliversButConfirmsNothingWhileAFailoverIsSuspected`.

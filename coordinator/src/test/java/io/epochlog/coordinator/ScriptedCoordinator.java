@@ -86,6 +86,7 @@ final class ScriptedCoordinator {
   private long pollNumber = 1;
   private int entriesToRefuseCount;
   private boolean delivering;
+  private boolean isHostUnreachable;
   private String sinkTaskError = "";
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
@@ -239,6 +240,11 @@ final class ScriptedCoordinator {
   /** From now on, the sink tasks commit each saved epoch and confirm that the sink holds it. */
   void startDelivery() {
     delivering = true;
+  }
+
+  /** Sets whether the sink tasks report that another host of their store does not answer. */
+  void setHostUnreachable(boolean isUnreachable) {
+    isHostUnreachable = isUnreachable;
   }
 
   void stopDelivery() {
@@ -467,6 +473,7 @@ final class ScriptedCoordinator {
         .addAllStoredBytes(log.getSaved().getStoredByteCounts(vnodes));
     return report
         .setState(SinkTaskState.SINK_TASK_RUNNING)
+        .setHostUnreachable(isHostUnreachable)
         .setConfirmedTimeMs(log.findSink(SINK_ID).getRetention().getTimeMillis());
   }
 

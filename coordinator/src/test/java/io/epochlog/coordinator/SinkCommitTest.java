@@ -35,6 +35,7 @@ class SinkCommitTest {
           job -> job.setBacklogCapBytes(10 * EPOCH_BYTES),
           sink -> sink.setCoordinated(true).setMaxConnections(1).setCommitIntervalMs(60_000));
   private boolean isFailoverSuspected;
+  private boolean isHostUnreachable;
 
   @Test
   void commitsBacklogInBoundedRangesAndWaitsForTheIntervalAtTheHead() {
@@ -119,6 +120,12 @@ class SinkCommitTest {
     assertThat(getSink().getRetainedRows()).isEqualTo(1);
 
     isFailoverSuspected = false;
+    isHostUnreachable = true;
+    answerReads();
+    assertThat(getSink().getRetainedRows()).isEqualTo(1);
+    assertThat(getSink().getHostUnreachable()).isTrue();
+
+    isHostUnreachable = false;
     answerReads();
     assertThat(getSink().getRetainedRows()).isZero();
   }
@@ -232,6 +239,7 @@ class SinkCommitTest {
                     nodeId, coordinator.getAssignments(nodeId).getReaders(0)))
             .setFinishedTaskId(task.getTaskId())
             .setFailoverSuspected(isFailoverSuspected)
+            .setHostUnreachable(isHostUnreachable)
             .setProgress(TableProgressMessage.newBuilder().setEpoch(epoch).setRowCount(rowCount));
     return coordinator.call(Request.newBuilder().setPollCommitTask(poll)).getPollCommitTask();
   }

@@ -23,7 +23,8 @@ public final class KeyVersions {
 
   /** Returns whether {@code sink} orders the rows of a key by a version. */
   public static boolean hasVersions(SinkSpec sink) {
-    return findVersionColumn(sink.getConnector()).isPresent();
+    return sink.getConnector().getOptionsList().stream()
+        .anyMatch(option -> option.getKey().equals(VERSION_OPTION));
   }
 
   /** Returns the name of the output column by which {@code sink} orders the rows of a key. */

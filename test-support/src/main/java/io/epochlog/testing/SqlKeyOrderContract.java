@@ -71,7 +71,10 @@ public abstract class SqlKeyOrderContract {
     private long acceptedEpoch;
 
     private Job(ConnectorOptions options) {
-      ConnectorOptions upsert = options.withOption("table", "events").withOption("mode", options.getString("mode", "upsert"));
+      ConnectorOptions upsert =
+          options
+              .withOption("table", "events")
+              .withOption("mode", options.getString("mode", "upsert"));
       sink =
           (KeyOrderCheckingSink)
               ConnectorRegistry.load().getSinkFactory(upsert.getType()).createSink(upsert, SCHEMA);
@@ -144,7 +147,8 @@ public abstract class SqlKeyOrderContract {
     }
 
     /** Makes the next row open a new connection. */
-    public void closeConnections() { driversByVnode.values().forEach(SinkDriver::close);
+    public void closeConnections() {
+      driversByVnode.values().forEach(SinkDriver::close);
       driversByVnode.clear();
     }
 

@@ -36,7 +36,14 @@ final class JobProgress {
             : job.getSinksList().stream()
                 .flatMap(sink -> findStoppingError(sink).stream())
                 .findFirst();
-    return new Progress(job.getState().equals("finished"), description, stoppingError);
+    if (!job.getState().equals("finished")) {
+      return new Progress(false, description, stoppingError);
+    }
+    Optional<String> doubt =
+        job.getSinksList().stream()
+            .flatMap(sink -> findUnreachableHostError(sink).stream())
+            .findFirst();
+    return new Progress(doubt.isEmpty(), description, doubt);
   }
 
   /** The goal: one sink has committed every row up to and including {@code epoch}. */
@@ -109,6 +116,14 @@ final class JobProgress {
         ? Optional.of(
             "sink %s is stopped: %s"
                 .formatted(sink.getName(), formatSingleLine(sink.getLastError())))
+        : Optional.empty();
+  }
+
+  private static Optional<String> findUnreachableHostError(SinkStatus sink) {
+    return sink.getHostUnreachable() && sink.getRetainedRows() > 0
+        ? Optional.of(
+            "sink %s has committed its rows, but possibly to a former primary, because a host of its URL does not answer. Restore that host, or remove it with sink update if it was not promoted, and repeat this command"
+                .formatted(sink.getName()))
         : Optional.empty();
   }
 

@@ -220,7 +220,9 @@ public final class StatusText {
       if (sink.getFailoverSuspected()) {
         facts.addRow(
             sink.getName() + " warning",
-            "no retained row is released for up to 60 s, because a host of its URL does not answer and may have been promoted");
+            sink.getHostUnreachable()
+                ? "committed rows stay in the log while there is space, because a host of its URL does not answer and may have been promoted; if it is gone, remove it with sink update"
+                : "no retained row is released for up to 60 s, because a host of its URL does not answer and may have been promoted");
       }
     }
     return "Job %s: %s, generation %s, parallelism %s\n%s\n%s"

@@ -40,6 +40,17 @@ class JobWaitTest {
   }
 
   @Test
+  void failsWhileTheRowsMayBeOnAFormerPrimary() {
+    JobStatus.Builder job = FINISHED.toBuilder();
+    job.getSinksBuilder(0).setHostUnreachable(true).setRetainedRows(1);
+
+    assertThat(waitForJob(second -> second < 3 ? job.build() : FINISHED)).contains("finished");
+    assertThat(elapsed).hasSeconds(3);
+    assertThatThrownBy(() -> waitForJob(_ -> job.build()))
+        .hasMessageContainingAll("former primary", "sink update");
+  }
+
+  @Test
   void failsWithThePositionOfARejectedRow() {
     JobStatus job =
         createJob("running", "running", "").toBuilder()

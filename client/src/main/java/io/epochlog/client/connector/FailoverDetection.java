@@ -39,6 +39,15 @@ public interface FailoverDetection {
   }
 
   /**
+   * Returns whether another server of the store does not answer, and may have replaced this one.
+   * Unlike {@link #isFailoverSuspected}, that may last: the log keeps the committed rows until it
+   * needs their space. Called after {@link #identifyStore}, and does not block.
+   */
+  default boolean hasUnreachableHost() {
+    return false;
+  }
+
+  /**
    * Reads the progress of the claimed vnodes from the store again, every few seconds and between
    * transactions. The log keeps committed rows until such a read has confirmed them. If the result
    * is empty, the reader closes this connection and claims through a new one instead.

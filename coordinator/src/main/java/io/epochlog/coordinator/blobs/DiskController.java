@@ -25,6 +25,9 @@ public final class DiskController {
     /** Returns the recent ingest, in stored bytes. */
     double getSavedBytesPerSecond();
 
+    /** Returns about the retained bytes that {@link #shortenRetention} never releases. */
+    long getGuaranteedBytes();
+
     /** Releases about {@code byteCount} of the oldest bytes beyond the default retention. */
     void shortenRetention(long byteCount, Shortage shortage);
   }
@@ -40,6 +43,12 @@ public final class DiskController {
     Shortage(String cause, String remedy) {
       this.cause = cause;
       this.remedy = remedy;
+    }
+
+    /** Returns the warning for a job whose sink cannot reach one of its hosts. */
+    public String describeUnconfirmedRelease() {
+      return "%s, so rows were released although a host of a sink does not answer; if that host was promoted, only the former primary has them. Restore the link or remove the host from the sink's URL, or %s"
+          .formatted(cause, remedy);
     }
 
     /** Returns the warning for a job with {@code retention}. */
@@ -310,7 +319,7 @@ public final class DiskController {
         getStoredBytes(log) + degraded.getAbortedBytes(log),
         log.getBacklogBytes() + log.getAttempts().getStagedBytes(),
         log.getRetainedBytes(),
-        log.getGuaranteedBytes(),
+        job.getGuaranteedBytes(),
         spaceShort ? reclaimer.getPendingBytes(log) : 0,
         (long) (job.getSavedBytesPerSecond() * seconds),
         !log.getSpec().hasSource());

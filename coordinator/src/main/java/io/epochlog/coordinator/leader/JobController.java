@@ -58,7 +58,7 @@ final class JobController implements DiskController.Job {
   private final RateMeter backlogBytes = new RateMeter();
   private long lastTickNanos = Long.MIN_VALUE;
   private long rejectedReportCount;
-  private Shortage lastShortage = Shortage.DISKS;
+  private String lastShorteningWarning = "";
   private OptionalLong lastShorteningActiveNanos = OptionalLong.empty();
 
   JobController(
@@ -167,6 +167,16 @@ final class JobController implements DiskController.Job {
         : completedFuture(ReportPhaseResponse.getDefaultInstance());
   }
 
+  @Override
+  public long getGuaranteedBytes() {
+    long releasableEndBytes =
+        log.getSinks().stream()
+            .mapToLong(sink -> getSinkEntry(sink).readers().getReleasableEndBytes())
+            .min()
+            .orElse(0);
+    return Math.max(0, log.getRetainedBytes() + log.getReleasedBytes() - releasableEndBytes);
+  }
+
   /**
    * Releases about {@code bytes} of the oldest rows beyond the default retention. It may be called
    * on each tick.
@@ -175,9 +185,14 @@ final class JobController implements DiskController.Job {
   public void shortenRetention(long bytes, Shortage shortage) {
     long targetReleasedBytes = log.getReleasedBytes() + Math.min(bytes, log.getRetainedBytes());
     for (SinkState sink : log.getSinks()) {
-      getSinkEntry(sink)
-          .readers()
-          .shortenRetention(targetReleasedBytes, () -> recordShortening(shortage));
+      ReaderController readers = getSinkEntry(sink).readers();
+      readers.shortenRetention(
+          targetReleasedBytes,
+          () ->
+              recordShortening(
+                  readers.hasUnreachableHost()
+                      ? shortage.describeUnconfirmedRelease()
+                      : shortage.describeShortening(JobRetention.getDuration(log.getSpec()))));
     }
   }
 
@@ -186,11 +201,11 @@ final class JobController implements DiskController.Job {
     return lastShorteningActiveNanos.isEmpty()
             || term.hasElapsed(lastShorteningActiveNanos.getAsLong(), Retention.DEFAULT_DURATION)
         ? Optional.empty()
-        : Optional.of(lastShortage.describeShortening(JobRetention.getDuration(log.getSpec())));
+        : Optional.of(lastShorteningWarning);
   }
 
-  private void recordShortening(Shortage shortage) {
-    lastShortage = shortage;
+  private void recordShortening(String warning) {
+    lastShorteningWarning = warning;
     boolean isKnown = describeShortenedRetention().isPresent();
     lastShorteningActiveNanos = OptionalLong.of(term.getActiveNanos());
     if (!isKnown) {

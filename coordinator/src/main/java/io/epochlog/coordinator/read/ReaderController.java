@@ -132,7 +132,8 @@ public final class ReaderController {
     advanceCommits();
     if (sink.getSpec().getConsumer()) {
       // The replicated truncation points are the progress, so there is no store to confirm it.
-      retention.recordConfirmation(log.getAllVnodes(), sink.getRetention().getTimeMillis());
+      retention.recordConfirmation(
+          log.getAllVnodes(), sink.getRetention().getTimeMillis(), /* isProvisional= */ false);
     }
     retention.advanceState();
     if (!delivered && log.isDelivered(sink)) {
@@ -169,6 +170,16 @@ public final class ReaderController {
   public void shortenRetention(long targetReleasedBytes, Runnable onRelease) {
     followGeneration();
     retention.releaseEarly(targetReleasedBytes, onRelease);
+  }
+
+  /** Returns whether a host of the sink's store does not answer, and may have been promoted. */
+  public boolean hasUnreachableHost() {
+    return retention.hasProvisionalConfirmation();
+  }
+
+  /** Returns the stored bytes from the log's start that {@link #shortenRetention} can release. */
+  public long getReleasableEndBytes() {
+    return retention.getReleasableEndBytes();
   }
 
   /** Starts a coordinated sink's next range if it is due. Also called after each checkpoint. */
@@ -358,7 +369,9 @@ public final class ReaderController {
     sinkTasks.stream()
         .flatMap(SinkTaskSession::describeMissingActors)
         .forEach(status::addWaitingFor);
-    status.setFailoverSuspected(sinkTasks.stream().anyMatch(SinkTaskSession::isFailoverSuspected));
+    status.setHostUnreachable(hasUnreachableHost());
+    status.setFailoverSuspected(
+        hasUnreachableHost() || sinkTasks.stream().anyMatch(SinkTaskSession::isFailoverSuspected));
     status.setCommitsSettled(
         sink.isPaused()
             && !sinkTasks.isEmpty()
@@ -409,7 +422,10 @@ public final class ReaderController {
     SinkTaskSession sinkTask = getSinkTask(report.getSinkTask());
     scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
     sinkTask.recordReport(report, backgroundCommands);
-    retention.recordConfirmation(sinkTask.getRange(), report.getConfirmedTimeMs());
+    if (!sink.getSpec().getCoordinated()) {
+      retention.recordConfirmation(
+          sinkTask.getRange(), report.getConfirmedTimeMs(), report.getHostUnreachable());
+    }
     if (!report.hasClaim() || sinkTask.mayPrecedeTruncation(report)) {
       return completedFuture(createSinkTaskResponse(sinkTask).build());
     }

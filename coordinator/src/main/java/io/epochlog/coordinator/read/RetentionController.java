@@ -12,6 +12,7 @@ import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,10 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Advances the retention clock of one sink while it has retained rows, and replicates the sink
  * tasks' confirmations with each step.
+ *
+ * <p>A confirmation is <i>provisional</i> if another host of the store did not answer, because the
+ * confirming server may then be a former primary. It is replicated only when space is short, so
+ * that a dead standby does not throttle the job.
  */
 final class RetentionController {
   private static final int STEPS_PER_RETENTION = 12;
@@ -29,6 +34,7 @@ final class RetentionController {
   private final SinkState sink;
   private final CommandQueue commands;
   private final Map<VnodeRange, Long> confirmedTimesMillis = new LinkedHashMap<>();
+  private final Map<VnodeRange, Long> provisionalTimesMillis = new LinkedHashMap<>();
   private long lastStepActiveNanos;
   private boolean commandInFlight;
 
@@ -52,18 +58,48 @@ final class RetentionController {
   }
 
   /** Records that the store held the committed rows of {@code vnodes} at {@code timeMillis}. */
-  void recordConfirmation(VnodeRange vnodes, long timeMillis) {
-    confirmedTimesMillis.merge(vnodes, timeMillis, Math::max);
+  void recordConfirmation(VnodeRange vnodes, long timeMillis, boolean isProvisional) {
+    if (isProvisional) {
+      provisionalTimesMillis.merge(vnodes, timeMillis, Math::max);
+    } else {
+      confirmedTimesMillis.merge(vnodes, timeMillis, Math::max);
+      provisionalTimesMillis.remove(vnodes);
+    }
+  }
+
+  /** Returns whether the last confirmation of some vnodes is provisional. */
+  boolean hasProvisionalConfirmation() {
+    return !provisionalTimesMillis.isEmpty();
+  }
+
+  /** Returns the stored bytes from the log's start that a shortage of space can release. */
+  long getReleasableEndBytes() {
+    Retention retention = sink.getRetention();
+    long endBytes =
+        Retention.exceedsDefault(log.getSpec())
+            ? retention.getReleasableEndBytes()
+            : retention.getReleasedBytes();
+    if (!hasProvisionalConfirmation()) {
+      return endBytes;
+    }
+    long dueMillis =
+        Collections.min(provisionalTimesMillis.values())
+            - Retention.getGuaranteedDuration(log.getSpec()).toMillis();
+    return Math.max(endBytes, retention.findSnapshotEndBytes(dueMillis));
   }
 
   /** Returns whether {@code vnodes} have been confirmed since the clock's last step. */
   boolean isConfirmed(VnodeRange vnodes) {
-    return confirmedTimesMillis.getOrDefault(vnodes, 0L) >= sink.getRetention().getTimeMillis();
+    return Math.max(
+            confirmedTimesMillis.getOrDefault(vnodes, 0L),
+            provisionalTimesMillis.getOrDefault(vnodes, 0L))
+        >= sink.getRetention().getTimeMillis();
   }
 
   /** Forgets the confirmations of a generation that has ended. */
   void clearConfirmations() {
     confirmedTimesMillis.clear();
+    provisionalTimesMillis.clear();
   }
 
   /** Returns the time that the clock would show after a step at this moment. */
@@ -100,7 +136,8 @@ final class RetentionController {
    */
   void releaseEarly(long targetReleasedBytes, Runnable onRelease) {
     long releasedBytes = sink.getRetention().getReleasedBytes();
-    if (releasedBytes < targetReleasedBytes && Retention.exceedsDefault(log.getSpec())) {
+    if (releasedBytes < targetReleasedBytes
+        && (Retention.exceedsDefault(log.getSpec()) || hasProvisionalConfirmation())) {
       submitStep(AdvanceRetention.newBuilder().setTargetReleasedBytes(targetReleasedBytes))
           .thenRun(
               () -> {
@@ -124,7 +161,11 @@ final class RetentionController {
         .setReleaseEmptyEpochs(true)
         .setGeneration(sink.getReaders().getGeneration().value())
         .setElapsedMs(measureElapsedMillis());
-    confirmedTimesMillis.forEach(
+    Map<VnodeRange, Long> timesMillis = new LinkedHashMap<>(confirmedTimesMillis);
+    if (step.getTargetReleasedBytes() > 0) {
+      provisionalTimesMillis.forEach((vnodes, time) -> timesMillis.merge(vnodes, time, Math::max));
+    }
+    timesMillis.forEach(
         (vnodes, timeMillis) -> {
           if (timeMillis >= suspensionEndMillis) {
             step.addConfirmationsBuilder()

@@ -314,8 +314,12 @@ final class SinkCommitController {
           if (verdict.hasSkipTo()) {
             commitGap(progress, verdict.getSkipTo());
           } else if (verdict.hasAccepted()) {
-            if (!poll.getFailoverSuspected()) {
-              retention.recordConfirmation(log.getAllVnodes(), retentionTimeMillis);
+            if (!poll.getFailoverSuspected() || poll.getHostUnreachable()) {
+              // A suspected failover confirms no time, not even provisionally.
+              retention.recordConfirmation(
+                  log.getAllVnodes(),
+                  poll.getFailoverSuspected() ? 0 : retentionTimeMillis,
+                  poll.getHostUnreachable());
             }
             checkedTimeMillis = Math.max(checkedTimeMillis, retentionTimeMillis);
             isProgressFresh = true;

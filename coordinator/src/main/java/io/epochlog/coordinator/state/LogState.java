@@ -7,7 +7,6 @@ import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.external.AttemptTable;
 import io.epochlog.coordinator.state.external.CheckpointChains;
-import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.LogId;
@@ -219,19 +218,6 @@ public final class LogState {
   /** Returns the stored bytes that every sink has committed, and that are kept for a rewind. */
   public long getRetainedBytes() {
     return saved.getTotalBytes() - getBacklogBytes() - getReleasedBytes();
-  }
-
-  /** Returns about the part of {@link #getRetainedBytes} that short disks never release. */
-  public long getGuaranteedBytes() {
-    if (!Retention.exceedsDefault(spec)) {
-      return getRetainedBytes();
-    }
-    long releasableEndBytes =
-        getSinks().stream()
-            .mapToLong(sink -> sink.getRetention().getReleasableEndBytes())
-            .min()
-            .orElse(0);
-    return Math.max(0, saved.getTotalBytes() - getBacklogBytes() - releasableEndBytes);
   }
 
   /** Returns whether the input has ended and {@code sink} is known to hold its last epoch. */

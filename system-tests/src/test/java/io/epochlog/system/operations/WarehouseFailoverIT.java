@@ -1,6 +1,7 @@
 package io.epochlog.system.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.connector.sql.Statements;
@@ -65,6 +66,32 @@ class WarehouseFailoverIT {
       new NumberedJob(cluster, 1000, "", getUrl(primary, standby), "events");
       cluster.runCommand("job", "wait", "events");
       primary.stopImmediately();
+      standby.promoteStandby();
+
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .ignoreException(PSQLException.class)
+          .untilAsserted(() -> NumberedJob.assertEachIdOnce(standby, "events", 1000));
+      cluster.runCommand("job", "wait", "events");
+    }
+  }
+
+  @Test
+  void failsJobWaitAndKeepsTheRowsWhileAStandbyIsUnreachable() throws Exception {
+    try (PostgresServer primary = PostgresServer.startNew();
+        PostgresServer standby = primary.startStandby()) {
+      stopReplication(standby);
+      standby.stop();
+      new NumberedJob(cluster, 1000, "retention: 1s", getUrl(primary, standby), "events");
+      cluster.waitForJob(
+          "rows on a possible former primary",
+          status ->
+              status.getState().equals("finished") && status.getSinks(0).getHostUnreachable());
+      assertThatThrownBy(() -> cluster.runCommand("job", "wait", "events"))
+          .hasMessageContaining("former primary");
+
+      primary.stopImmediately();
+      standby.start();
       standby.promoteStandby();
 
       await()

@@ -67,7 +67,8 @@ final class CoordinatedCommitter implements Committer {
   /** {@code releaseMemory} runs once the connection is idle. */
   private record Stopped(Runnable releaseMemory) implements State {}
 
-  private record TableState(TableProgress progress, boolean isFailoverSuspected) {
+  private record TableState(
+      TableProgress progress, boolean isFailoverSuspected, boolean hasUnreachableHost) {
     TableState {
       Objects.requireNonNull(progress);
     }
@@ -248,14 +249,18 @@ final class CoordinatedCommitter implements Committer {
           sink,
           task,
           "commit",
-          table -> new TableState(commitStagedRows(table, task.getCommit()), false),
+          table ->
+              new TableState(
+                  commitStagedRows(table, task.getCommit()), false, table.hasUnreachableHost()),
           this::recordProgress);
     } else if (task.hasCommit() || task.hasReadProgress()) {
       callSink(
           sink,
           task,
           "read of its progress",
-          table -> new TableState(table.readProgress(), table.isFailoverSuspected()),
+          table ->
+              new TableState(
+                  table.readProgress(), table.isFailoverSuspected(), table.hasUnreachableHost()),
           this::recordProgress);
     }
     advanceState();
@@ -398,6 +403,7 @@ final class CoordinatedCommitter implements Committer {
     TableProgress progress = table.progress();
     poll.setFinishedTaskId(task.getTaskId())
         .setFailoverSuspected(table.isFailoverSuspected())
+        .setHostUnreachable(table.hasUnreachableHost())
         .setProgress(
             TableProgressMessage.newBuilder()
                 .setEpoch(progress.epoch().value())

@@ -142,6 +142,9 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   /** Later than {@link #confirmedTimeMillis} while the sink suspects a failover. */
   private long checkedTimeMillis;
 
+  /** The result of the last check. A suspected failover also leaves an earlier one in force. */
+  private boolean hasUnreachableHost;
+
   SinkTaskController(
       SinkTask sinkTask, TaskSink sink, SinkTaskReporter reporter, CombinerPool combiners) {
     this.combiners = combiners;
@@ -192,6 +195,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setSentAtNanos(loop.getNanoTime())
             .setConfirmedTimeMs(confirmedTimeMillis)
             .setFailoverSuspected(checkedTimeMillis > confirmedTimeMillis)
+            .setHostUnreachable(hasUnreachableHost)
             .setMinMemoryBytes(sink.getMinLeaseBytes())
             .setCommitsSettled(sink.areCommitsSettled())
             .setProgress(committer.measureProgress());
@@ -497,6 +501,8 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
 
   private void recordCheck(StoreState store, long startTimeMillis) {
     checkedTimeMillis = startTimeMillis;
+    hasUnreachableHost =
+        store.hasUnreachableHost() || (hasUnreachableHost && store.isFailoverSuspected());
     if (!store.isFailoverSuspected()) {
       confirmedTimeMillis = startTimeMillis;
     }

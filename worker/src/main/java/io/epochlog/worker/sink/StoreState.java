@@ -17,13 +17,15 @@ import java.util.OptionalLong;
  * @param sequenceSum see {@link SinkConnection#readSequenceSum}; only a claim reads it
  * @param hasRowsWithoutProgress see {@link SinkConnection#hasRowsWithoutProgress}
  * @param isFailoverSuspected see {@link SinkConnection#isFailoverSuspected}
+ * @param hasUnreachableHost see {@link SinkConnection#hasUnreachableHost}
  */
 record StoreState(
     StoreIdentity identity,
     List<VnodeProgress> progress,
     OptionalLong sequenceSum,
     boolean hasRowsWithoutProgress,
-    boolean isFailoverSuspected) {
+    boolean isFailoverSuspected,
+    boolean hasUnreachableHost) {
   /** Reads the state through a claimed connection, if that can. Runs on the executor. */
   static Optional<StoreState> readState(SinkConnection connection) throws SinkException {
     List<VnodeProgress> progress = List.copyOf(connection.readClaimedProgress());
@@ -35,7 +37,8 @@ record StoreState(
                 progress,
                 OptionalLong.empty(),
                 /* hasRowsWithoutProgress= */ false,
-                connection.isFailoverSuspected()));
+                connection.isFailoverSuspected(),
+                connection.hasUnreachableHost()));
   }
 
   long[] getNextSequences() {

@@ -251,7 +251,8 @@ final class TaskSink {
         progress,
         connection.readSequenceSum(),
         progress.stream().anyMatch(VnodeProgress::isMissing) && connection.hasRowsWithoutProgress(),
-        connection.isFailoverSuspected());
+        connection.isFailoverSuspected(),
+        connection.hasUnreachableHost());
   }
 
   /**

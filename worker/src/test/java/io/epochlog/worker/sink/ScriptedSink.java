@@ -67,6 +67,7 @@ final class ScriptedSink implements Sink {
   long writtenChangeCount;
   boolean canReadProgress = true;
   boolean isFailoverSuspected;
+  boolean hasUnreachableHost;
   boolean canReadSequenceSum;
 
   /** Whether a commit without rows may move the progress. */
@@ -152,6 +153,11 @@ final class ScriptedSink implements Sink {
     @Override
     public boolean isFailoverSuspected() {
       return isFailoverSuspected;
+    }
+
+    @Override
+    public boolean hasUnreachableHost() {
+      return hasUnreachableHost;
     }
 
     @Override

@@ -142,6 +142,24 @@ class SinkFailureTest extends SinkTaskFixture {
   }
 
   @Test
+  void reportsAnUnreachableHostWithItsConfirmation() {
+    sink.hasUnreachableHost = true;
+    server.sinkTaskResponse.setRetentionTimeMs(5_000);
+    log.commitEpochs(3, 5);
+    startSinkTask();
+    assertDeliveredWithin(1);
+    server.sinkTaskResponse.setRetentionTimeMs(10_000);
+    runForSeconds(2);
+    assertThat(server.lastReport.getConfirmedTimeMs()).isEqualTo(10_000);
+    assertThat(server.lastReport.getHostUnreachable()).isTrue();
+
+    sink.hasUnreachableHost = false;
+    server.sinkTaskResponse.setRetentionTimeMs(15_000);
+    runForSeconds(2);
+    assertThat(server.lastReport.getHostUnreachable()).isFalse();
+  }
+
+  @Test
   void deliversButConfirmsNothingWhileAFailoverIsSuspected() {
     sink.isFailoverSuspected = true;
     server.sinkTaskResponse.setRetentionTimeMs(5_000);

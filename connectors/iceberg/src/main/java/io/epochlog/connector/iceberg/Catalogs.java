@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import io.epochlog.connector.postgres.PrimaryConnector.HostState;
 import io.epochlog.connector.postgres.TlsDefault;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -7,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.catalog.Catalog;
@@ -23,12 +24,12 @@ public final class Catalogs {
 
   /** Returns the client of the catalog whose {@code type} and {@code uri} are in the properties. */
   public static Catalog openCatalog(String name, Map<String, String> properties) {
-    return openCatalog(name, properties, new AtomicBoolean());
+    return openCatalog(name, properties, new AtomicReference<>());
   }
 
-  /** A catalog in PostgreSQL updates {@code isFailoverSuspected} before each action. */
+  /** A catalog in PostgreSQL updates {@code hostState} before each action. */
   static Catalog openCatalog(
-      String name, Map<String, String> properties, AtomicBoolean isFailoverSuspected) {
+      String name, Map<String, String> properties, AtomicReference<HostState> hostState) {
     Properties driverProperties = new Properties();
     driverProperties.putAll(
         PropertyUtil.propertiesWithPrefix(properties, JdbcCatalog.PROPERTY_PREFIX));
@@ -38,7 +39,7 @@ public final class Catalogs {
     tls.getProperties()
         .forEach((key, value) -> effective.put(JdbcCatalog.PROPERTY_PREFIX + key, value));
     try {
-      return buildCatalog(name, effective, isFailoverSuspected);
+      return buildCatalog(name, effective, hostState);
     } catch (UncheckedSQLException failure) {
       if (failure.getCause() instanceof SQLException cause) {
         SQLException explained = tls.explainFailure(cause);
@@ -57,7 +58,7 @@ public final class Catalogs {
   }
 
   private static Catalog buildCatalog(
-      String name, Map<String, String> properties, AtomicBoolean isFailoverSuspected) {
+      String name, Map<String, String> properties, AtomicReference<HostState> hostState) {
     String uri = properties.getOrDefault(CatalogProperties.URI, "");
     boolean isSqlite = uri.startsWith(SQLITE_PREFIX);
     if (!isSqlite && !uri.startsWith("jdbc:postgresql:")) {
@@ -68,7 +69,7 @@ public final class Catalogs {
             null,
             isSqlite
                 ? DurableSqlitePool::new
-                : settings -> new DurablePostgresPool(settings, isFailoverSuspected),
+                : settings -> new DurablePostgresPool(settings, hostState),
             /* initializeCatalogTables= */ true);
     catalog.initialize(name, properties);
     return catalog;

@@ -3,12 +3,13 @@ package io.epochlog.connector.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.connector.postgres.PrimaryConnector;
+import io.epochlog.connector.postgres.PrimaryConnector.HostState;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.jdbc.JdbcCatalog;
 import org.apache.iceberg.jdbc.JdbcClientPool;
@@ -41,11 +42,11 @@ final class DurablePostgresPool extends JdbcClientPool {
       """;
 
   private final PrimaryConnector connector;
-  private final AtomicBoolean isFailoverSuspected;
+  private final AtomicReference<HostState> hostState;
 
-  DurablePostgresPool(Map<String, String> properties, AtomicBoolean isFailoverSuspected) {
+  DurablePostgresPool(Map<String, String> properties, AtomicReference<HostState> hostState) {
     super(properties.get(CatalogProperties.URI), properties);
-    this.isFailoverSuspected = isFailoverSuspected;
+    this.hostState = hostState;
     Properties driverProperties = new Properties();
     driverProperties.putAll(
         PropertyUtil.propertiesWithPrefix(properties, JdbcCatalog.PROPERTY_PREFIX));
@@ -72,7 +73,7 @@ final class DurablePostgresPool extends JdbcClientPool {
     return super.run(
         connection -> {
           connector.verifyPrimary(connection);
-          isFailoverSuspected.set(connector.isFailoverSuspected(connection));
+          hostState.set(connector.getHostState(connection));
           if (!Statements.queryRows(connection, UNLOGGED_SQL, _ -> true).isEmpty()) {
             throw new UnsafeCatalogException(
                 "the catalog is unlogged, so a crash would empty it; run ALTER TABLE iceberg_tables SET LOGGED");

@@ -142,7 +142,12 @@ final class IcebergConnection implements CoordinatedConnection {
 
   @Override
   public boolean isFailoverSuspected() {
-    return commitClient.isFailoverSuspected();
+    return commitClient.getHostState().isFailoverSuspected();
+  }
+
+  @Override
+  public boolean hasUnreachableHost() {
+    return commitClient.getHostState().hasUnreachableHost();
   }
 
   /** An idle sink task makes no catalog call. */
@@ -205,7 +210,7 @@ final class IcebergConnection implements CoordinatedConnection {
                       getCommitter().prefetchMetadata();
                       getCommitter().deleteStagedManifests(staged);
                       // A promoted standby refers to a file from before the outage.
-                      if (!isFailoverSuspected()) {
+                      if (!isFailoverSuspected() && !hasUnreachableHost()) {
                         getCommitter().deleteOldMetadata();
                       }
                       return true;

@@ -3,12 +3,13 @@ package io.epochlog.connector.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.postgres.PrimaryConnector.HostState;
 import io.epochlog.core.schema.Schema;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
@@ -27,7 +28,7 @@ final class TableClient implements AutoCloseable {
   private final Schema schema;
   private final PropertyKeys keys;
   private final boolean omitsSnapshots;
-  private final AtomicBoolean isFailoverSuspected = new AtomicBoolean();
+  private final AtomicReference<HostState> hostState = new AtomicReference<>(HostState.REACHABLE);
   private @Nullable Catalog catalog;
   private @Nullable Table table;
 
@@ -40,8 +41,8 @@ final class TableClient implements AutoCloseable {
   }
 
   /** Describes the server of the last catalog call. Any thread may call it. */
-  boolean isFailoverSuspected() {
-    return isFailoverSuspected.get();
+  HostState getHostState() {
+    return requireNonNull(hostState.get());
   }
 
   /** Requires an earlier call to have returned field ids. */
@@ -93,7 +94,7 @@ final class TableClient implements AutoCloseable {
       } else if (omitsSnapshots) {
         properties.putIfAbsent(RESTCatalogProperties.SNAPSHOT_LOADING_MODE, "refs");
       }
-      catalog = Catalogs.openCatalog(options.catalogName(), properties, isFailoverSuspected);
+      catalog = Catalogs.openCatalog(options.catalogName(), properties, hostState);
     }
     return catalog;
   }

@@ -11,7 +11,6 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.io.MoreFiles;
 import io.epochlog.client.connector.CoordinatedConnection;
 import io.epochlog.connector.sql.Statements;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
@@ -156,12 +155,9 @@ class DurabilityTest {
             .atMost(Duration.ofMinutes(1))
             .ignoreExceptions()
             .until(() -> open.readProgress().rowCount() == 1 && open.isFailoverSuspected());
-        ExpectedFailure.assertFailsWith(
-            "Expecting code to raise a throwable",
-            () ->
-                assertThatThrownBy(() -> fixture.openDriver(SCHEMA).addRow(0, 3, "c").commitRows())
-                    .as("a commit to the former primary alone")
-                    .isNotNull());
+        SinkDriver driver = fixture.openDriver(SCHEMA);
+        driver.addRow(0, 3, "c").commitRows();
+        assertThat(driver.getConnection().hasUnreachableHost()).isTrue();
       }
     }
   }

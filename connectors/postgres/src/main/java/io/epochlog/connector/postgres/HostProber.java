@@ -40,6 +40,7 @@ final class HostProber {
   private @Nullable CompletableFuture<Answer> lastProbe;
   private long lastProbeNanos;
   private @Nullable Answer lastAnswer;
+  private @Nullable ServerIdentity lastIdentity;
 
   /** The start of the first probe since the host has last been prompt. */
   private @Nullable Long awaitedSinceNanos;
@@ -82,6 +83,11 @@ final class HostProber {
     return Optional.ofNullable(lastAnswer);
   }
 
+  /** Returns the identity that the host had when it was last reachable, unless it was a standby. */
+  synchronized Optional<ServerIdentity> findLastIdentity() {
+    return Optional.ofNullable(lastIdentity);
+  }
+
   synchronized boolean isSlow() {
     return awaitedSinceNanos != null && System.nanoTime() - awaitedSinceNanos > SLOW_NANOS;
   }
@@ -110,6 +116,9 @@ final class HostProber {
     if (lastAnswer == null || answer.startNanos - lastAnswer.startNanos > 0) {
       lastAnswerNanos = System.nanoTime();
       lastAnswer = answer;
+      if (answer.isReachable()) {
+        lastIdentity = answer.identity;
+      }
       if (System.nanoTime() - answer.startNanos <= SLOW_NANOS) {
         awaitedSinceNanos = null;
       }

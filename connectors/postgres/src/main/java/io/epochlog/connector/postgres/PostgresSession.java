@@ -346,6 +346,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public boolean hasUnreachableHost() {
+    return hosts.hasUnreachableHost(requireNonNull(server));
+  }
+
+  @Override
   public boolean mayHaveRows(TableName table) throws SQLException {
     return !EmptyTableCheck.isTableEmpty(requireNonNull(connection), table);
   }

@@ -17,12 +17,23 @@ public final class PrimaryConnector {
   private static final long SELECTION_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
   private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * What a check has shown of the URL's other hosts.
+   *
+   * @param isFailoverSuspected whether a successor may be about to return
+   * @param hasUnreachableHost whether a host that does not answer may have been promoted
+   */
+  public record HostState(boolean isFailoverSuspected, boolean hasUnreachableHost) {
+    /** Every other host has answered. */
+    public static final HostState REACHABLE = new HostState(false, false);
+  }
+
   private record Check(
       String hostUrl,
       ServerIdentity identity,
       long connectNanos,
       long checkNanos,
-      boolean isFailoverSuspected) {}
+      HostState hostState) {}
 
   private final Properties properties;
   private final ShardHosts hosts;
@@ -73,10 +84,10 @@ public final class PrimaryConnector {
     recordCheck(server, nowNanos);
   }
 
-  /** Returns whether the last check could not rule out that a successor is about to return. */
-  public boolean isFailoverSuspected(Connection connection) {
+  /** Returns the result of the last check of {@code connection}. */
+  public HostState getHostState(Connection connection) {
     Check last = lastChecks.get(connection);
-    return last != null && last.isFailoverSuspected;
+    return last == null ? HostState.REACHABLE : last.hostState;
   }
 
   private void recordCheck(PrimaryServer server, long checkNanos) {
@@ -87,6 +98,6 @@ public final class PrimaryConnector {
             server.identity(),
             server.connectNanos(),
             checkNanos,
-            hosts.isReturnIncomplete(server)));
+            new HostState(hosts.isReturnIncomplete(server), hosts.hasUnreachableHost(server))));
   }
 }

@@ -130,10 +130,7 @@ final class ShardHosts {
    */
   boolean isReturnIncomplete(PrimaryServer connected) {
     Set<String> unreachableUrls =
-        hosts.stream()
-            .filter(host -> !host.getUrl().equals(connected.url()) && !host.isReachable())
-            .map(HostProber::getUrl)
-            .collect(Collectors.toSet());
+        streamUnreachableHosts(connected).map(HostProber::getUrl).collect(Collectors.toSet());
     return failoverGracePeriod.recordContact(
             connected.url(),
             connected.identity().startTime(),
@@ -141,6 +138,22 @@ final class ShardHosts {
             connected.connectNanos(),
             System.nanoTime())
         && !unreachableUrls.isEmpty();
+  }
+
+  /**
+   * Returns whether another host is unreachable. A failover leaves the former primary in the URL,
+   * so a host does not count if it last answered as the primary that {@code connected} has
+   * replaced.
+   */
+  boolean hasUnreachableHost(PrimaryServer connected) {
+    return streamUnreachableHosts(connected)
+        .anyMatch(
+            host -> host.findLastIdentity().filter(connected.identity()::supersedes).isEmpty());
+  }
+
+  private Stream<HostProber> streamUnreachableHosts(PrimaryServer connected) {
+    return hosts.stream()
+        .filter(host -> !host.getUrl().equals(connected.url()) && !host.isReachable());
   }
 
   /** Waits for every host, except for slow ones once there is a usable primary. */

@@ -118,15 +118,27 @@ final class PostgresFailoverTest extends PostgresFixture {
     assertThat(driver.getConnection().isFailoverSuspected()).isTrue();
 
     driver.addRow(0, 1).commitRows();
-    ExpectedFailure.assertFailsWith(
-        "Expecting empty but was: [\"1\"]",
-        () ->
-            assertThat(queryColumn(primary, "SELECT id FROM events"))
-                .as("rows of the former primary")
-                .isEmpty());
+    assertThat(driver.getConnection().hasUnreachableHost()).isTrue();
 
     proxy.resumeForwarding();
     waitUntil(() -> driver.getConnection().readClaimedProgress().isEmpty());
+  }
+
+  @Test
+  void suspectsAStoppedStandbyButNoStoppedFormerPrimary() throws Exception {
+    PostgresServer standby = startStandby();
+    ConnectorOptions options = createOptions(primary.getPort(), standby.getPort());
+    SinkConnection connection = openDriver(options, 1).getConnection();
+    waitUntil(
+        () -> !connection.readClaimedProgress().isEmpty() && !connection.hasUnreachableHost());
+
+    standby.stop();
+    waitUntil(() -> !connection.readClaimedProgress().isEmpty() && connection.hasUnreachableHost());
+
+    standby.start();
+    primary.stop();
+    standby.promoteStandby();
+    assertThat(openDriver(options, 1).getConnection().hasUnreachableHost()).isFalse();
   }
 
   @Test

@@ -150,7 +150,8 @@ final class PostgresKeyOrderTest extends SqlKeyOrderContract {
     String positionTable = findPositionTable();
     Job later =
         createJob(
-            PostgresFixture.createLoader(server, server.getPort()).withOption("lock_timeout", "25s"));
+            PostgresFixture.createLoader(server, server.getPort())
+                .withOption("lock_timeout", "25s"));
     executeSql("GRANT ALL ON events, epochlog_progress TO loader");
 
     assertThatThrownBy(() -> later.commitRow(INSERT, "a", 1, 3))

@@ -1,11 +1,11 @@
 package io.epochlog.connector.sql;
 
-import java.util.List;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;

@@ -1,19 +1,15 @@
 package io.epochlog.connector.sql;
 
-import java.util.ArrayList;
-import io.epochlog.client.connector.KeyPosition;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.connector.sql.PositionTable.Entry;
 import io.epochlog.connector.sql.PositionTable.Header;
 import io.epochlog.connector.sql.TableOwnership.OtherLog;
 import io.epochlog.core.id.LogId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -58,7 +54,8 @@ final class KeyPositions {
       long lastForeignEpoch =
           columns.isEmpty() ? Long.MAX_VALUE : findLastForeignEpoch(columns.get());
       if (lastForeignEpoch < Long.MAX_VALUE) {
-        table.lockEntries(otherLogs.stream().map(log -> PositionTable.getEndedLogDigest(log.logId())).toList());
+        table.lockEntries(
+            otherLogs.stream().map(log -> PositionTable.getEndedLogDigest(log.logId())).toList());
       }
       table.createHeader(lastForeignEpoch);
     }
@@ -69,12 +66,12 @@ final class KeyPositions {
   }
 
   /**
-   * Returns those of {@code otherLogs} that run and may compare their rows with the target's position
-   * columns. A log that creates its position table after this call sees the caller's record, and
-   * never does. Runs in auto-commit mode.
+   * Returns those of {@code otherLogs} that run and may compare their rows with the target's
+   * position columns. A log that creates its position table after this call sees the caller's
+   * record, and never does. Runs in auto-commit mode.
    */
-  static List<OtherLog> selectColumnUsers(SqlSession session, Connection connection, List<OtherLog> otherLogs)
-      throws SQLException {
+  static List<OtherLog> selectColumnUsers(
+      SqlSession session, Connection connection, List<OtherLog> otherLogs) throws SQLException {
     List<OtherLog> users = new ArrayList<>();
     for (OtherLog log : otherLogs) {
       if (!log.hasEnded()

@@ -8,13 +8,10 @@ import io.epochlog.client.connector.KeyPosition;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.PositionTable.Entry;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 
 /** Applies a {@link KeyOrderRule} row by row, and records the moved keys. */
@@ -35,8 +32,7 @@ record MovedKeyFilter(KeyPositions positions, KeyDigests digests, KeyOrderRule r
 
   private void selectRows(RowBuffer rows, int[] rowIndexes, BitSet appliedRows)
       throws SQLException {
-    List<UUID> keyDigests =
-        digests.listDigests(rows.getRows(), rowIndexes);
+    List<UUID> keyDigests = digests.listDigests(rows.getRows(), rowIndexes);
     Map<UUID, KeyPosition> stored = lockPositions(rows, rowIndexes, keyDigests);
     Map<UUID, Entry> entries = new HashMap<>();
     for (int index = 0; index < rowIndexes.length; index++) {

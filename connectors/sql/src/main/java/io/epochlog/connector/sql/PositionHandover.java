@@ -1,19 +1,20 @@
 package io.epochlog.connector.sql;
 
 import io.epochlog.client.connector.SinkException;
-import java.sql.Connection;
-import java.util.UUID;
-import java.util.Optional;
-import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.List;
 import io.epochlog.connector.sql.PositionTable.Entry;
 import io.epochlog.connector.sql.PositionTable.Header;
 import io.epochlog.connector.sql.TableOwnership.OtherLog;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Saves the positions that another log keeps only in the target's columns, before this log replaces
- * or deletes them. They go to that log's position table, in which it records every key from then on.
+ * or deletes them. They go to that log's position table, in which it records every key from then
+ * on.
  */
 record PositionHandover(
     RowWriter writer,
@@ -72,7 +73,10 @@ record PositionHandover(
   public Optional<RowWriter> findFallback(SQLException error) {
     return writer
         .findFallback(error)
-        .map(fallback -> new PositionHandover(fallback, connection, columns, digests, owner, lastForeignEpoch));
+        .map(
+            fallback ->
+                new PositionHandover(
+                    fallback, connection, columns, digests, owner, lastForeignEpoch));
   }
 
   private void savePositions(RowBuffer rows, int[] rowIndexes) throws SQLException {
@@ -80,11 +84,15 @@ record PositionHandover(
     StoredPositions.Lookup lookup =
         owner.lockPositions(rows, rowIndexes, keyDigests, Optional.of(columns), lastForeignEpoch);
     List<Entry> entries = new ArrayList<>();
-    lookup.targetPositions().forEach((digest, position) -> entries.add(new Entry(digest, position, null)));
+    lookup
+        .targetPositions()
+        .forEach((digest, position) -> entries.add(new Entry(digest, position, null)));
     keyDigests.stream()
         .distinct()
         .filter(digest -> !lookup.isHandedOver(digest))
-        .map(digest -> new Entry(PositionTable.getHandoverDigest(digest), PositionTable.NO_POSITION, null))
+        .map(
+            digest ->
+                new Entry(PositionTable.getHandoverDigest(digest), PositionTable.NO_POSITION, null))
         .forEach(entries::add);
     if (!entries.isEmpty()) {
       owner.table().writeEntries(entries, "stored.epoch < excluded.epoch");

@@ -1,6 +1,5 @@
 package io.epochlog.connector.sql;
 
-import java.util.List;
 import com.google.common.hash.Hashing;
 import io.epochlog.client.connector.KeyPosition;
 import io.epochlog.core.id.LogId;
@@ -9,6 +8,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -133,7 +133,8 @@ public interface PositionTable {
 
   /** Writes the header, unless it exists. */
   default void createHeader(long lastForeignEpoch) throws SQLException {
-    writeEntries(List.of(new Entry(HEADER_DIGEST, new KeyPosition(0, lastForeignEpoch), null)), "false");
+    writeEntries(
+        List.of(new Entry(HEADER_DIGEST, new KeyPosition(0, lastForeignEpoch), null)), "false");
   }
 
   /**

@@ -87,6 +87,7 @@ public interface ShardReader {
 
   /** Returns whether {@code table} exists, even in a schema that the role may not use. */
   default boolean isListed(Connection connection, TableName table) throws SQLException {
-    return findTables(connection, table.name()).stream().anyMatch(found -> found.name().mayEqual(table));
+    return findTables(connection, table.name()).stream()
+        .anyMatch(found -> found.name().mayEqual(table));
   }
 }

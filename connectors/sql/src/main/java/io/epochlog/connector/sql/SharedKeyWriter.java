@@ -1,12 +1,12 @@
 package io.epochlog.connector.sql;
 
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.Optional;
 
 /**
  * Records the keys of a sink that does not check key order, for another log's sink that does. A
- * worker of release 0.4.0, which knows no {@link PositionHandover}, would otherwise take the {@code _vnode} and {@code _epoch} of these rows for its own.
+ * worker of release 0.4.0, which knows no {@link PositionHandover}, would otherwise take the {@code
+ * _vnode} and {@code _epoch} of these rows for its own.
  */
 record SharedKeyWriter(RowWriter upserts, PositionTable table, KeyDigests digests)
     implements RowWriter {
@@ -15,8 +15,7 @@ record SharedKeyWriter(RowWriter upserts, PositionTable table, KeyDigests digest
     // The upserts come first, because they may roll back to the caller's savepoint.
     upserts.writeRows(rows, rowIndexes);
     for (int[] part : KeyTable.splitRows(rowIndexes)) {
-      table.lockEntries(
-          digests.listDigests(rows.getRows(), part));
+      table.lockEntries(digests.listDigests(rows.getRows(), part));
     }
   }
 

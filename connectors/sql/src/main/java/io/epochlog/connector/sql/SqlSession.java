@@ -143,6 +143,11 @@ public interface SqlSession {
     return false;
   }
 
+  /** Implements {@link SinkConnection#hasUnreachableHost}. */
+  default boolean hasUnreachableHost() {
+    return false;
+  }
+
   /**
    * Returns whether rows may have been written to {@code table}. Only a database with standbys
    * needs it.

@@ -12,13 +12,11 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -191,6 +189,11 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public boolean isFailoverSuspected() {
     return session.isFailoverSuspected();
+  }
+
+  @Override
+  public boolean hasUnreachableHost() {
+    return session.hasUnreachableHost();
   }
 
   @Override

@@ -1,16 +1,16 @@
 package io.epochlog.connector.sql;
 
-import java.util.Collection;
-import java.util.Map;
 import com.google.common.primitives.Ints;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.sql.SQLException;
-import java.util.UUID;
-import java.util.List;
 import io.epochlog.client.connector.KeyPosition;
-import java.util.Optional;
 import io.epochlog.connector.sql.TableOwnership.OtherLog;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Reads the positions of one log from its position table and from a target that other logs may have

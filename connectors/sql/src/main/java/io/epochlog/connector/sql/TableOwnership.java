@@ -233,7 +233,8 @@ final class TableOwnership {
     for (TableWriter writer : new TableWriters(location, fetchKnownSinks()).getWriters()) {
       if (!writer.belongsTo(claim.logId()) && !writer.record().getLogId().isEmpty()) {
         LogId logId = LogId.parse(writer.record().getLogId());
-        TableName table = PositionTable.createName(logId, location.table(), writer.progressTable().name());
+        TableName table =
+            PositionTable.createName(logId, location.table(), writer.progressTable().name());
         logsByTable.merge(
             table.toString(),
             new OtherLog(logId, writer.hasEnded() || writer.hasMoved(), table),

@@ -1,18 +1,19 @@
 package io.epochlog.connector.sql;
 
-import io.epochlog.client.connector.SinkException;
-import java.sql.Connection;
-import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.client.ownership.OwnershipChecks;
-import java.sql.SQLException;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
 import io.epochlog.client.connector.KeyOrderRule;
-import java.util.List;
-import java.util.BitSet;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.connector.sql.TableOwnership.OtherLog;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps a session's writer in what this log's check of key order needs, and the checks of the other

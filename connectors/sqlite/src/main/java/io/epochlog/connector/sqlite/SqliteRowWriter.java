@@ -103,7 +103,8 @@ final class SqliteRowWriter implements RowWriter {
             .mapToInt(columns::indexOf)
             .toArray();
     Optional<PositionColumns.Names> names = PositionColumns.Names.findNames(columns, options);
-    positionReader = options.mode() != WriteMode.APPEND && names.isPresent()
+    positionReader =
+        options.mode() != WriteMode.APPEND && names.isPresent()
             ? new SqlitePositionColumns(
                 connection,
                 table,

@@ -115,16 +115,19 @@ public final class Retention {
   @StateMachineOnly
   public long getReleasableEndBytes() {
     if (releasableEndBytes.isEmpty()) {
-      long dueMillis = computeDefaultRetentionStartMillis();
       releasableEndBytes =
-          OptionalLong.of(
-              snapshots.reversed().stream()
-                  .filter(snapshot -> snapshot.getTimeMs() <= dueMillis)
-                  .findFirst()
-                  .map(snapshot -> decodeSnapshot(snapshot).getCounters().getTotalBytes())
-                  .orElse(0L));
+          OptionalLong.of(findSnapshotEndBytes(computeDefaultRetentionStartMillis()));
     }
     return Math.max(getReleasedBytes(), releasableEndBytes.getAsLong());
+  }
+
+  /** Returns the stored bytes from the log's start to the newest snapshot by {@code dueMillis}. */
+  public long findSnapshotEndBytes(long dueMillis) {
+    return snapshots.reversed().stream()
+        .filter(snapshot -> snapshot.getTimeMs() <= dueMillis)
+        .findFirst()
+        .map(snapshot -> decodeSnapshot(snapshot).getCounters().getTotalBytes())
+        .orElse(0L);
   }
 
   /**

@@ -60,7 +60,7 @@ public final class SinkRemoval {
           sink,
           "has rows that its target has not been seen to hold for "
               + guaranteed.toSeconds()
-              + " s, and that a failover could lose");
+              + " s, and that a failover could lose (a listed host that does not answer prevents that; remove it with sink update if it is gone)");
     }
   }
 

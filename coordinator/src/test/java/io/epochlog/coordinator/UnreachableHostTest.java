@@ -1,0 +1,60 @@
+package io.epochlog.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Checks the retention of a sink whose store has a host that may have been promoted. */
+class UnreachableHostTest {
+  private static final int BLOB_BYTES = 1 << 20;
+  private static final int BLOB_COUNT = 20;
+  private static final long TOTAL_BYTES = (long) BLOB_COUNT * BLOB_BYTES;
+
+  private final ScriptedCoordinator coordinator =
+      new ScriptedCoordinator(job -> job.setRetentionMs(Duration.ofSeconds(10).toMillis()));
+
+  @BeforeEach
+  void deliverBlobs() {
+    coordinator.setHostUnreachable(true);
+    coordinator.startDelivery();
+    for (int index = 0; index < BLOB_COUNT; index++) {
+      coordinator.commitBlob(BLOB_BYTES);
+    }
+  }
+
+  @Test
+  void keepsTheRowsUntilTheHostAnswers() {
+    coordinator.runFor(Duration.ofSeconds(40));
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(40));
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo(TOTAL_BYTES);
+    assertThat(coordinator.getJob().getSinks(0).getHostUnreachable()).isTrue();
+    assertThat(coordinator.getJob().getSinks(0).getFailoverSuspected()).isTrue();
+
+    coordinator.setHostUnreachable(false);
+    coordinator.runFor(Duration.ofSeconds(5));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isZero();
+    assertThat(coordinator.getJob().getSinks(0).getHostUnreachable()).isFalse();
+  }
+
+  @Test
+  void releasesRowsAfterTheRetentionIfDisksAreShort() {
+    for (int index = 0; index < 4; index++) {
+      coordinator
+          .getHeartbeat("blob-" + index)
+          .setUsedBytes(TOTAL_BYTES)
+          .setFreeBytes(3L * BLOB_BYTES);
+    }
+    coordinator.runFor(Duration.ofSeconds(5));
+
+    assertThat(coordinator.getJob().getRetainedBytes())
+        .as("the rows within the retention")
+        .isPositive()
+        .isLessThan(TOTAL_BYTES);
+    assertThat(coordinator.getJob().getWarningsList())
+        .anyMatch(text -> text.contains("former primary"));
+  }
+}

@@ -1,0 +1,15 @@
+# The log released rows that only a former primary had
+
+**Found by** an independent model tester of the guards; 0.4.0 had made it an assumption. A standby was cut from the worker and promoted. `job wait` succeeded, the warning ended after 60 s, and the promoted server kept 6,864 of 20,000 rows.
+
+**Cause.** The suspicion of a failover ended after 60 s, whether or not the host had answered. `job wait` ignored it.
+
+**Fix.** A connection reports an unreachable host for as long as that lasts, in PostgreSQL and in Iceberg's JDBC catalog. The leader keeps such confirmations as provisional, and replicates them only in a step that a shortage of space has caused. Those rows do not count toward the job's disk share. `job wait` fails at them, and a removal waits because they are unconfirmed. No Raft command has changed. A leader of 0.4.0 ignores the flag, and behaves as before.
+
+**What remains.** Short disks still release the rows, with an event, because a dead standby must not throttle the job. A host that was last seen as the replaced primary counts for only 60 s, so that an ordinary failover needs no operator. `sink wait` waits only for the commit. Valkey has one address, so it has no host to miss.
+
+**Rejected or failed.** Delivering nothing while a host is silent would turn each outage of a standby into one of the sink. Ending the first 60 s too at a shortage would release the minute before a long outage just when a lagging standby needs it.
+
+**Cost.** With a dead host in the URL, the log fills the job's free disk space, and the Iceberg sink deletes no metadata file. Not measured.
+
+**Test.** `UnreachableHostTest`, `SinkCommitTest.releasesNoRowOnTheEvidenceOfASuspectedFormerPrimary`, `JobWaitTest.failsWhileTheRowsMayBeOnAFormerPrimary`, `PostgresFailoverTest.suspectsAStoppedStandbyButNoStoppedFormerPrimary`, `WarehouseFailoverIT.failsJobWaitAndKeepsTheRowsWhileAStandbyIsUnreachable`. Two expected failures demanded that the former primary get no row; they now demand the report of the unreachable host.
