@@ -137,9 +137,8 @@ public final class ReplayGuard {
       // A job that was dropped with a backlog may still have a commit in flight.
       boolean hasEnded = shared.job().getDropped() && shared.job().getDrained();
       long rangeCount = Math.clamp(request.getSplitIdsCount(), 1, request.getJob().getVnodeCount());
-      if (!hasEnded || !isEmpty.get()) {
-        checkInput(shared, request.getJob(), request.getSplitIdsList());
-        checkLastValues(shared, sink);
+      if (!search.isObsolete(shared.target()) && (!hasEnded || !isEmpty.get())) {
+        checkInput(shared, search, request.getJob(), request.getSplitIdsList(), sink);
         checkSplitLayout(shared, request.getJob(), rangeCount, sink);
       } else if (mayKeepDeletedKeys(sink, shared.target().getSpec())) {
         try {
@@ -188,35 +187,6 @@ public final class ReplayGuard {
     }
   }
 
-  /**
-   * No order exists between the rows of two jobs, unless the other one has ended before all input
-   * of this one.
-   */
-  private void checkLastValues(SharedTarget shared, SinkSpec sink) {
-    Set<String> names =
-        Sets.intersection(listLastColumns(sink), listLastColumns(shared.target().getSpec()));
-    if (!names.isEmpty()
-        && (!shared.target().hasLastEpoch()
-            || !describeWriter(shared).listStartSplits().isEmpty())) {
-      throw new CommandException(
-          "sink %s could replace the columns %s of %s, which sink %s of job %s also computes with last, by older values. Remove them from the query. Pass %s only if the jobs have no key in common, or this one has the later rows"
-              .formatted(
-                  sink.getName(),
-                  names,
-                  shared.id(),
-                  shared.getSinkName(),
-                  shared.job().getSpec().getName(),
-                  OPTION));
-    }
-  }
-
-  private static Set<String> listLastColumns(SinkSpec sink) {
-    return sink.getConnector().getQuery().getColumnsList().stream()
-        .filter(column -> column.getAggregate() == QueryColumn.Aggregate.LAST)
-        .map(QueryColumn::getName)
-        .collect(Collectors.toCollection(TreeSet::new));
-  }
-
   private void checkSplitLayout(SharedTarget shared, JobSpec job, long rangeCount, SinkSpec sink) {
     if (SharingRules.needsFixedShards(sink)) {
       OtherWriter other = describeWriter(shared);
@@ -246,6 +216,8 @@ public final class ReplayGuard {
                   + " the split of the same index")
               .formatted(sink.getName(), other.getSpec().getName(), shared.id(), OPTION));
     }
+    checkRotation(describeWriter(shared), spec, other);
+    checkRotation(describeWriter(shared), spec, job.record());
     if (rangeCount > 1) {
       refuseConflict(rules.findSplitConflict(describeWriter(shared), spec));
     }
@@ -280,15 +252,21 @@ public final class ReplayGuard {
       return;
     }
     for (SinkSpec sink : job.getSinks()) {
-      for (SharedTarget shared : createSearch(job.getSpec(), sink).findTargets(true)) {
-        if (!belongsTo(shared, job)) {
+      TargetSearch search = createSearch(job.getSpec(), sink);
+      for (SharedTarget shared : search.findTargets(true)) {
+        if (!belongsTo(shared, job) && !search.isObsolete(shared.target())) {
           OtherWriter other = describeWriter(shared);
           refuseReplay(
               shared,
               parsed.job(),
               rules.findAddedReplay(other, job.record(), parsed.job(), addedIds));
+          new BackfillRules(rules, other, parsed.job(), sink).checkOlderInput(addedIds);
           if (!addedIds.isEmpty() && SharingRules.needsFixedShards(sink)) {
             refuseConflict(rules.findReorderedInput(other, parsed.job()));
+            if (job.getSpec().hasVnodeOffsetEpoch()) {
+              throw new CommandException(
+                  SharingRules.describeRotationConflict(other, parsed.job(), parsed.job()));
+            }
           }
         }
       }
@@ -338,7 +316,7 @@ public final class ReplayGuard {
           && targets.stream().noneMatch(shared -> belongsTo(shared, job))) {
         checkWritersAreKnown(search, sink);
       }
-      targets.forEach(shared -> checkSharedTarget(shared, job, sink));
+      targets.forEach(shared -> checkSharedTarget(shared, search, job, sink));
       if (predecessor.isEmpty()) {
         // The search has missed a sink that spells the table in another way and has no progress
         // yet.
@@ -358,11 +336,15 @@ public final class ReplayGuard {
         .max(Comparator.comparingLong(shared -> shared.target().getLastEpoch()));
   }
 
-  private void checkSharedTarget(SharedTarget shared, StoredJob job, SinkSpec sink) {
+  private void checkSharedTarget(SharedTarget shared, TargetSearch search, StoredJob job, SinkSpec sink) {
     if (!belongsTo(shared, job)) {
-      checkInput(shared, job.getSpec(), job.getSourceState().getSplitIds());
-      checkLastValues(shared, sink);
+      if (!search.isObsolete(shared.target())) {
+        checkInput(shared, search, job.getSpec(), job.getSourceState().getSplitIds(), sink);
+      }
       checkSplitLayout(shared, job.getSpec(), SharingRules.countSplitRanges(job.record()), sink);
+      if (SharingRules.needsFixedShards(sink)) {
+        checkRotation(describeWriter(shared), job.getSpec(), job.record());
+      }
     } else if (!shared.target().hasLastEpoch()) {
       throw new CommandException(
           ("sink %1$s already writes %2$s, so sink %3$s would write rows twice. If the table was"
@@ -420,8 +402,26 @@ public final class ReplayGuard {
     }
   }
 
-  private void checkInput(SharedTarget shared, JobSpec job, List<String> splitIds) {
-    refuseReplay(shared, job, rules.findReplayedInput(describeWriter(shared), job, splitIds));
+  private void checkInput(
+      SharedTarget shared, TargetSearch search, JobSpec job, List<String> splitIds, SinkSpec sink) {
+    OtherWriter other = describeWriter(shared);
+    BackfillRules backfill = new BackfillRules(rules, other, job, sink);
+    refuseReplay(
+        shared,
+        job,
+        rules
+            .findReplayedInput(other, job, splitIds)
+            .map(input -> input + backfill.describeRange(search)));
+    backfill.checkLastValues(shared.target());
+    backfill.checkOlderInput(splitIds);
+  }
+
+  /** Refuses a sharded table of two jobs if {@code checked}, which is one of them, rotates vnodes. */
+  private static void checkRotation(OtherWriter other, JobSpec job, JobRecord checked) {
+    if (SharingRules.hasRotatedVnodes(checked)) {
+      throw new CommandException(
+          SharingRules.describeRotationConflict(other, job, checked.getSpec()));
+    }
   }
 
   private static void refuseReplay(SharedTarget shared, JobSpec job, Optional<String> input) {

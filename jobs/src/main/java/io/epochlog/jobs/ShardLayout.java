@@ -105,6 +105,46 @@ public record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec 
     }
   }
 
+  /**
+   * Refuses a sharded sink on rows whose keys may have had other vnodes when they were written. Such
+   * a row is in the shard of its former vnode, which gets no later row of the key.
+   *
+   * @param replacedName the sink that it replaces, or an empty string
+   */
+  void checkStoredVnodes(String replacedName) {
+    // No key has changed its vnode since the predecessor passed this check.
+    if (!SharingRules.needsFixedShards(sink)
+        || job.findSink(replacedName).filter(SharingRules::needsFixedShards).isPresent()) {
+      return;
+    }
+    long lastEpoch = job.findLastMoveEpoch(connectors);
+    String problem;
+    try {
+      if (lastEpoch == 0
+          || !SinkTargets.createSink(connectors, job.getSpec(), sink)
+              .orElseThrow()
+              .mayHaveRowsThrough(lastEpoch)) {
+        return;
+      }
+      problem = "its tables may have rows from before that";
+    } catch (SinkException e) {
+      problem = "its tables cannot be read: " + Formats.formatSingleLine(String.valueOf(e.getMessage()));
+    }
+    throw new CommandException(
+        ("sink %s could store keys in two shards, because keys of job %s %s, as they do at a partition"
+                + " increase, and %s. The _vnode of such a row does not show its shard. Keep all rows"
+                + " in one shard, or load the input into new tables with a new job. Pass %s only if"
+                + " each key is in the shard that gets its next row")
+            .formatted(
+                sink.getName(),
+                job.getSpec().getName(),
+                lastEpoch == Long.MAX_VALUE
+                    ? "may have changed their vnodes"
+                    : "may have changed their vnodes after epoch " + lastEpoch,
+                problem,
+                ReplayGuard.OPTION));
+  }
+
   private boolean isKeyed() {
     return !List.of(InputRequirement.EVERY_RECORD.name())
         .containsAll(sink.getInputRequirementsList());

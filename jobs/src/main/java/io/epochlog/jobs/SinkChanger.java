@@ -55,6 +55,11 @@ record SinkChanger(
         areRowsMoved,
         (job, sink) -> {
           ShardLayout layout = new ShardLayout(connectors, job, sink.getSpec());
+          // This comes first, so that nobody is told to move rows that it then refuses.
+          if (!allowsReplay) {
+            layout.checkStoredVnodes(
+                start.getStart() == SinkStart.START_REPLACING_SINK ? start.getOtherSinkName() : "");
+          }
           if (!areRowsMoved) {
             layout.checkKeysStay();
           }

@@ -127,6 +127,17 @@ final class TargetSearch {
     return targets;
   }
 
+  /**
+   * Returns whether the records in the store show that the table has no row of the ended {@code
+   * target}, because a later sink found it empty or created it again.
+   */
+  boolean isObsolete(TargetRecord target) {
+    return target.hasLastEpoch()
+        && hasStoreWriter(target.getSinkId())
+        && !hasWriter(target.getSinkId())
+        && sameLocation.stream().anyMatch(other -> hasWriter(other.target().getSinkId()));
+  }
+
   /** Says why the table may have rows of a log whose input is not known. */
   Optional<String> findUnrecordedRows() {
     return fetchWriters().unrecordedRows();

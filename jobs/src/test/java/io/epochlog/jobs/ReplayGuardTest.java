@@ -162,6 +162,55 @@ class ReplayGuardTest {
   }
 
   @Test
+  void refusesToShareShardsWithAJobWhoseAddedSplitsRotateVnodes() {
+    JobRecord.Builder first = JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true);
+    first.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(SHARDED_SINK);
+    for (String id : List.of("a", "b")) {
+      first.addSplitsBuilder().setSplitId(id).setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT)));
+    }
+    ReplayGuard guard =
+        new ReplayGuard(CONNECTORS, List.of(first.build()), _ -> Optional.of(first.build()));
+    SubmitJobRequest second =
+        SubmitJobRequest.newBuilder()
+            .setJob(createJob("second"))
+            .addSinks(NewSink.newBuilder().setSpec(SHARDED_SINK))
+            .addSplitIds("c")
+            .build();
+    guard.checkSubmission(second);
+
+    first.getSpecBuilder().setVnodeOffsetEpoch(0);
+
+    assertThatThrownBy(() -> guard.checkSubmission(second))
+        .hasMessageContainingAll("other shards", "another vnode in each split");
+  }
+
+  @Test
+  void shardsNoRowsFromBeforeABarrierThatHasMovedKeys() {
+    JobSpec.Builder job = createJob("job").toBuilder().addOrderBarrierEpochs(3).setHistoryEndEpoch(3);
+    checkStoredVnodes(job, SHARDED_SINK);
+
+    for (JobSpec.Builder moved :
+        List.of(
+            job.clone().addOrderBarrierEpochs(7),
+            job.clone().setReleasedBarrierEpoch(7),
+            job.clone().setVnodeOffsetEpoch(7))) {
+      assertThatThrownBy(() -> checkStoredVnodes(moved, SHARDED_SINK))
+          .hasMessageContainingAll("keys in two shards", "after epoch 7");
+      checkStoredVnodes(
+          moved,
+          SHARDED_SINK.toBuilder()
+              .setConnector(
+                  new ConnectorOptions(SHARDED_SINK.getConnector()).withOption("table", "empty").toSpec())
+              .build());
+    }
+  }
+
+  private static void checkStoredVnodes(JobSpec.Builder job, SinkSpec sink) {
+    new ShardLayout(CONNECTORS, new StoredJob(JobRecord.newBuilder().setSpec(job).build()), sink)
+        .checkStoredVnodes(/* replacedName= */ "");
+  }
+
+  @Test
   void demandsAChoiceOfDeletedKeysEvenIfAReplayIsAllowed() {
     ConnectorOptions options =
         new ConnectorOptions(SHARDED_SINK.getConnector()).withOption("version_column", "version");

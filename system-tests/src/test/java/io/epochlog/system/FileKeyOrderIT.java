@@ -57,6 +57,30 @@ class FileKeyOrderIT {
         .contains("1.csv and ", "3.csv have rows of the same key");
   }
 
+  /** Without its sharded sink, the job rotates the vnodes of the second file. */
+  @Test
+  void refusesAShardedSinkOnRowsFromBeforeTheVnodeOffsets() throws Exception {
+    writeFile("1.csv", "id,v\n1,1\n");
+    cluster.runCommand("job", "submit", writeJob(16, TWO_SHARDS));
+    writeFile("2.csv", "id,v\n2,1\n");
+    cluster.runCommand("job", "update", writeJob(16, TWO_SHARDS));
+    cluster.runCommand("job", "wait", JOB_NAME);
+    cluster.runCommand("sink", "add", JOB_NAME, writeSink("other", "c.db"), "--from", "latest");
+    cluster.runCommand("sink", "remove", JOB_NAME, "latest", "--discard-undelivered");
+
+    assertThat(
+            cluster
+                .tryCommand("sink", "add", JOB_NAME, writeSink("again", TWO_SHARDS), "--from", "latest")
+                .errors())
+        .contains("could store keys in two shards");
+    cluster.runCommand("sink", "add", JOB_NAME, writeSink("empty", "[d.db, e.db]"), "--from", "latest");
+  }
+
+  private String writeSink(String name, String paths) throws IOException {
+    return writeFile(
+        "sink.yaml", "{name: %s, type: sqlite, path: %s, table: events, mode: upsert}".formatted(name, paths));
+  }
+
   private String writeJob(int vnodeCount, String paths) throws IOException {
     return writeFile(
         "job.yaml",

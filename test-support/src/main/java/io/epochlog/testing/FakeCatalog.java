@@ -1,5 +1,6 @@
 package io.epochlog.testing;
 
+import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
@@ -97,6 +98,11 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
           .getSourceBuilder()
           .setConnector(ConnectorOptions.create(SOURCE_TYPE, Path.of("/")).toSpec());
       splitIds.forEach(this::addSplit);
+    }
+
+    /** Sets the encryption, as {@code job update} does. */
+    public void setEncryption(JobEncryption encryption) {
+      record.getSpecBuilder().setEncryption(encryption);
     }
 
     /** Adds input, as {@code job update} does. */
@@ -203,6 +209,10 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
 
     private ConnectorOptions getOptions() {
       return new ConnectorOptions(getTarget().getSpec().getConnector());
+    }
+
+    Sink createSink() {
+      return createSink(getOptions());
     }
 
     private Sink createSink(ConnectorOptions options) {

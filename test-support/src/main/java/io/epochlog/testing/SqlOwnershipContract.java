@@ -1,5 +1,8 @@
 package io.epochlog.testing;
 
+import io.epochlog.client.ownership.RecordingSink;
+import com.google.protobuf.ByteString;
+import io.epochlog.rpc.proto.JobEncryption;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
@@ -42,6 +45,21 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
     commitRow(replaying, 1, 1);
 
     assertThat(readIds()).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void recordsNoKeyMaterialOfAnEncryptedJob() throws Exception {
+    FakeJob job = submitJob(catalog, "a");
+    job.setEncryption(
+        JobEncryption.newBuilder()
+            .setKeyFile("/keys")
+            .setWrappedKey(ByteString.copyFromUtf8("wrapped"))
+            .build());
+    commitRow(job, 1, 1);
+
+    assertThat(((RecordingSink) job.createSink()).readWriters(List.of()).foreignJobs())
+        .map(recorded -> recorded.getSpec().getEncryption())
+        .containsExactly(JobEncryption.getDefaultInstance());
   }
 
   @Test

@@ -50,6 +50,14 @@ public interface Source {
     return Map.of();
   }
 
+  /**
+   * Returns, without I/O, whether a key may have changed its split before the offsets of {@code
+   * splits}, at another point than an order barrier.
+   */
+  default boolean mayHaveMovedKeys(List<Split> splits) {
+    return false;
+  }
+
   /** Returns whether {@link #discoverSplits} is to be called again while the job runs. */
   default boolean canAddSplits() {
     return false;

@@ -162,4 +162,22 @@ public interface SourceFactory {
     Set<String> otherIds = Set.copyOf(other.getSplitIds());
     return splitIds.stream().filter(otherIds::contains).findFirst().map(id -> "split " + id);
   }
+
+  /**
+   * Names input in {@code splitIds} of a job with {@code options} that is older than input which
+   * the job {@code other} writes into the same table. A sink that keeps the last value of a key
+   * must not get it.
+   */
+  default Optional<String> findOlderInput(
+      SourceState other, ConnectorOptions options, List<String> splitIds) {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the changes of {@code options} that make a job end at the {@linkplain
+   * SourceState#startSplits start splits} of {@code other}, as text for an error message.
+   */
+  default Optional<String> describeBackfillOptions(SourceState other, ConnectorOptions options) {
+    return Optional.empty();
+  }
 }

@@ -48,4 +48,13 @@ public interface TargetInspection {
   default Optional<String> findMisplacedRow(int vnodeCount) throws SinkException {
     return Optional.empty();
   }
+
+  /**
+   * Returns whether the table may have a row that was last written in an epoch through {@code
+   * lastEpoch}. The command line calls it if keys have changed their vnodes then. It may read every
+   * row.
+   */
+  default boolean mayHaveRowsThrough(long lastEpoch) throws SinkException {
+    return !isTargetEmpty();
+  }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.client.ownership;
 
+import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.rpc.proto.JobRecord;
@@ -32,7 +33,10 @@ public final class OwnershipChecks {
         null);
   }
 
-  /** Returns the detailed record of the job of {@code claim}, which has an ownership context. */
+  /**
+   * Returns the detailed record of the job of {@code claim}, which has an ownership context. It has
+   * no key material, because targets store it.
+   */
   public static JobRecord fetchJob(SinkClaim claim) throws SinkException {
     return claim
         .ownershipContext()
@@ -50,10 +54,21 @@ public final class OwnershipChecks {
                                     .getSpec()
                                     .getConnector()
                                     .equals(claim.ownershipContext().get().sink().getConnector())))
+        .map(OwnershipChecks::removeKeyMaterial)
         .orElseThrow(
             () ->
                 new SinkException(
                     SinkException.Kind.FENCED, "the sink has been updated or removed", null));
+  }
+
+  /** Leaves the field {@code encryption} present and empty, for {@link #computeDigest}. */
+  private static JobRecord removeKeyMaterial(JobRecord job) {
+    if (!job.getSpec().hasEncryption()) {
+      return job;
+    }
+    JobRecord.Builder record = job.toBuilder();
+    record.getSpecBuilder().setEncryption(JobEncryption.getDefaultInstance());
+    return record.build();
   }
 
   /** Is {@link OwnershipContext#computeInputDigest} for a detailed record. */

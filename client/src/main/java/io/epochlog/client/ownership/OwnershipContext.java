@@ -32,12 +32,17 @@ public record OwnershipContext(
     Optional<JobRecord> findJob(String logId) throws SinkException;
   }
 
-  /** Returns a value that changes with the source options or the splits, which only get more. */
+  /**
+   * Returns a value that changes with the source options or the splits, which only get more. For an
+   * encrypted job it differs from that of release 0.4.0, so that a sink replaces the record in which
+   * that release has stored the wrapped key.
+   */
   public static long computeInputDigest(JobSpec job, int splitCount) {
     return Hashing.sha256()
         .newHasher()
         .putInt(splitCount)
         .putBytes(job.getSource().getConnector().toByteArray())
+        .putBytes(new byte[job.hasEncryption() ? 1 : 0])
         .hash()
         .asLong();
   }

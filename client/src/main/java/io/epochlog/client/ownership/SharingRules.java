@@ -62,6 +62,28 @@ public record SharingRules(ConnectorRegistry connectors) {
     return job.getSplitsList().stream().map(SplitState::getVnodes).distinct().count();
   }
 
+  /**
+   * Returns whether the added splits of a detailed record rotate the vnodes of their keys, which
+   * then differ from those in any other job.
+   */
+  public static boolean hasRotatedVnodes(JobRecord job) {
+    return job.getSpec().hasVnodeOffsetEpoch() && job.getSplitsCount() > countSplitRanges(job);
+  }
+
+  /** Describes two jobs of which {@code rotatingJob} {@linkplain #hasRotatedVnodes rotates vnodes}. */
+  public static String describeRotationConflict(OtherWriter other, JobSpec job, JobSpec rotatingJob) {
+    return ("job %s would send keys to other shards of %s than job %s, because job %s has had a keyed"
+            + " sink of one shard, and so gives a key another vnode in each split that was added after"
+            + " its submission. Keep all rows in one shard, or load the input again into new tables."
+            + " Pass %s only if the jobs have no key in common")
+        .formatted(
+            job.getName(),
+            other.table(),
+            other.job().getSpec().getName(),
+            rotatingJob.getName(),
+            REPLAY_OPTION);
+  }
+
   /** Returns the ids of the splits of a detailed record. */
   public static List<String> listSplitIds(JobRecord job) {
     return job.getSplitsList().stream().map(SplitState::getSplitId).toList();
@@ -76,24 +98,46 @@ public record SharingRules(ConnectorRegistry connectors) {
           ? Optional.of("whatever input its engine reads again")
           : Optional.empty();
     }
-    ConnectorOptions options = getSourceOptions(job);
-    ConnectorOptions otherOptions = getSourceOptions(otherJob.getSpec());
-    if (splitIds.isEmpty() || !otherOptions.getType().equalsIgnoreCase(options.getType())) {
+    Optional<SourceState> state = findComparableState(other, job);
+    if (splitIds.isEmpty() || state.isEmpty()) {
       return Optional.empty();
     }
-    SourceState state =
+    try {
+      return getSourceFactory(job).findReplayedInput(state.get(), getSourceOptions(job), splitIds);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** See {@link SourceFactory#findOlderInput}. */
+  public Optional<String> findOlderInput(OtherWriter other, JobSpec job, List<String> splitIds) {
+    return findComparableState(other, job)
+        .flatMap(
+            state -> getSourceFactory(job).findOlderInput(state, getSourceOptions(job), splitIds));
+  }
+
+  /** See {@link SourceFactory#describeBackfillOptions}. */
+  public Optional<String> describeBackfillOptions(OtherWriter other, JobSpec job) {
+    return findComparableState(other, job)
+        .flatMap(state -> getSourceFactory(job).describeBackfillOptions(state, getSourceOptions(job)));
+  }
+
+  /** Returns the source of {@code other}, if {@code job} has a source of the same type. */
+  private static Optional<SourceState> findComparableState(OtherWriter other, JobSpec job) {
+    JobRecord otherJob = other.job();
+    ConnectorOptions otherOptions = getSourceOptions(otherJob.getSpec());
+    if (!job.hasSource()
+        || !otherOptions.getType().equalsIgnoreCase(getSourceOptions(job).getType())) {
+      return Optional.empty();
+    }
+    return Optional.of(
         new SourceState(
             otherOptions,
             otherJob.getSplitsList().stream().map(JobSources::createSplit).toList(),
             other.isWriting() && !otherJob.getInputEnded(),
             Schemas.fromMessage(otherJob.getSpec().getSchema()),
             otherJob.getDrained(),
-            other.listStartSplits());
-    try {
-      return getSourceFactory(job).findReplayedInput(state, options, splitIds);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+            other.listStartSplits()));
   }
 
   /** Is {@link #findReplayedInput} for what {@code job} adds to the input of {@code accepted}. */
@@ -125,8 +169,10 @@ public record SharingRules(ConnectorRegistry connectors) {
     if (conflict.isPresent() || !job.hasSource()) {
       return conflict;
     }
-    if (otherRangeCount > 0
-        && (otherRangeCount != rangeCount
+    if (hasRotatedVnodes(other.job())) {
+      return Optional.of(describeRotationConflict(other, job, otherSpec));
+    }
+    if (otherRangeCount > 0 && (otherRangeCount != rangeCount
             || otherSpec.getVnodeCount() != job.getVnodeCount()
             || other.shardCount() != sink.getShardCount())) {
       return Optional.of(

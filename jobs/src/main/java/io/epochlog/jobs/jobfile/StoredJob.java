@@ -1,5 +1,7 @@
 package io.epochlog.jobs.jobfile;
 
+import io.epochlog.rpc.proto.UnprovenRequirement;
+import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.epochlog.client.assignment.JobSources;
@@ -116,6 +118,31 @@ public record StoredJob(JobRecord record) {
   private Set<InputRequirement> collectRequirements(
       ConnectorRegistry connectors, List<SinkSpec> sinks) {
     return JobSources.collectRequirements(connectors, getSpec(), sinks);
+  }
+
+  /**
+   * Returns the last epoch whose rows may not have the present vnodes of their keys: 0 if there is
+   * none, and {@link Long#MAX_VALUE} if that may be any epoch. The coordinator compares the key
+   * mappings of an external job.
+   */
+  public long findLastMoveEpoch(ConnectorRegistry connectors) {
+    JobSpec spec = getSpec();
+    if (!spec.hasSource()) {
+      return 0;
+    }
+    if (JobSources.createSource(connectors, spec, getSinks())
+        .mayHaveMovedKeys(getSourceState().splits())) {
+      return Long.MAX_VALUE;
+    }
+    Stream<Long> barrierEpochs =
+        Stream.concat(
+                Stream.of(spec.getReleasedBarrierEpoch()), spec.getOrderBarrierEpochsList().stream())
+            .filter(epoch -> epoch != spec.getHistoryEndEpoch());
+    Stream<Long> unprovenEpochs =
+        spec.getUnprovenRequirementsList().stream()
+            .filter(unproven -> unproven.getName().equals(InputRequirement.KEY_ORDER.name()))
+            .map(UnprovenRequirement::getLastEpoch);
+    return Stream.concat(barrierEpochs, unprovenEpochs).reduce(spec.getVnodeOffsetEpoch(), Math::max);
   }
 
   /** Returns the update of {@code job skip}. */

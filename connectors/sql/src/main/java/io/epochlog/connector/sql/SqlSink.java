@@ -44,6 +44,11 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
   }
 
   @Override
+  default boolean mayHaveRowsThrough(long lastEpoch) throws SinkException {
+    return new TargetInspector(getSqlOptions(), getShardReader()).mayHaveRowsThrough(lastEpoch);
+  }
+
+  @Override
   default boolean canFenceReaders() {
     return true;
   }

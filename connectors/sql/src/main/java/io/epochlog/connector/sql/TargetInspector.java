@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochlog.client.connector.Sink;
@@ -90,6 +91,28 @@ record TargetInspector(SqlSinkOptions options, ShardReader reader) {
           }
         });
     return problems.stream().findFirst();
+  }
+
+  /** Implements {@link Sink#mayHaveRowsThrough} with the column {@code _epoch}, if there is one. */
+  boolean mayHaveRowsThrough(long lastEpoch) throws SinkException {
+    AtomicBoolean hasRows = new AtomicBoolean();
+    visitShards(
+        (_, location) -> {
+          if (hasRows.get() || location.isEmpty()) {
+            return;
+          }
+          Connection connection = location.connection();
+          connection.setNetworkTimeout(Runnable::run, (int) SCAN_TIMEOUT.toMillis());
+          hasRows.set(
+              reader.describeTable(connection, location.table()).stream()
+                      .noneMatch(column -> column.name().equals("_epoch"))
+                  || reader.hidesRows(connection, location.table())
+                  || Statements.hasRow(
+                      connection,
+                      "SELECT 1 FROM %s WHERE _epoch IS NULL OR _epoch <= %d"
+                          .formatted(location.table(), lastEpoch)));
+        });
+    return hasRows.get();
   }
 
   private void visitShards(ShardVisitor visitor) throws SinkException {

@@ -147,11 +147,8 @@ public record KafkaOptions(
         && state.baseline().recreationLossCount() == 0;
   }
 
-  OffsetSpec getStartSpec() {
-    if (startMillis >= 0) {
-      return OffsetSpec.forTimestamp(startMillis);
-    }
-    return startMillis == START_LATEST ? OffsetSpec.latest() : OffsetSpec.earliest();
+  boolean startsAtLatest() {
+    return startMillis == START_LATEST;
   }
 
   public String describePosition(int partition, long offset) {

@@ -117,6 +117,12 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
   }
 
   @Override
+  public boolean mayHaveMovedKeys(List<Split> splits) {
+    return topics.stream()
+        .anyMatch(topic -> topic.mayHaveMovedKeys(topicSet.selectSplits(splits, topic.getName())));
+  }
+
+  @Override
   public void setCheckpointInterval(Supplier<Duration> interval) {
     topics.forEach(topic -> topic.setCheckpointInterval(interval));
   }

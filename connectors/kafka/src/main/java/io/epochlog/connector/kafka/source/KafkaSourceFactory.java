@@ -1,5 +1,10 @@
 package io.epochlog.connector.kafka.source;
 
+import java.util.stream.Collectors;
+import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.Collections;
+import com.google.common.collect.Streams;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -75,8 +80,8 @@ public final class KafkaSourceFactory implements SourceFactory {
           checkOffsets(options, "end", parsed.state().endOffsets(), partitionCount);
           List<Long> startOffsets =
               parsed.state().startOffsets().isEmpty()
-                  ? admin.fetchOffsets(partitionCount, parsed.getStartSpec())
-                  : parsed.state().startOffsets();
+                  ? admin.fetchStartOffsets(partitionCount) : parsed.state().startOffsets();
+          checkRange(parsed, startOffsets);
           ConnectorOptions resolved =
               options
                   .withOption(TopicState.TOPIC_ID, topic.topicId().toString())
@@ -186,18 +191,30 @@ public final class KafkaSourceFactory implements SourceFactory {
   @Override
   public Optional<String> findReplayedInput(
       SourceState other, ConnectorOptions options, List<String> splitIds) {
-    TopicSet otherTopics = TopicSet.parse(other.options());
-    TopicSet topics = TopicSet.parse(options);
-    return topics.names().stream()
-        .filter(otherTopics.names()::contains)
-        .flatMap(
-            topic ->
-                findReplayedOffsets(
-                    otherTopics.selectState(other, topic),
-                    topics.selectOptions(options, topic),
-                    topics.selectIds(splitIds, topic))
-                    .stream())
-        .findFirst();
+    return findOffset(other, options, splitIds, InputOverlap::findReplayedOffset);
+  }
+
+  @Override
+  public Optional<String> findOlderInput(
+      SourceState other, ConnectorOptions options, List<String> splitIds) {
+    return findOffset(other, options, splitIds, InputOverlap::findOlderOffset);
+  }
+
+  @Override
+  public Optional<String> describeBackfillOptions(SourceState other, ConnectorOptions options) {
+    List<InputOverlap> overlaps = listOverlaps(other, options);
+    if (overlaps.isEmpty()) {
+      return Optional.empty();
+    }
+    String ends = formatOffsets(TopicState.END_OFFSETS, overlaps, InputOverlap::getBackfillEndOffsets);
+    // Each submission resolves start: latest again, to offsets after those of the other job.
+    return Optional.of(
+        overlaps.getFirst().next().startsAtLatest()
+            ? "%s, and %s in place of start"
+                .formatted(
+                    ends,
+                    formatOffsets(TopicState.START_OFFSETS, overlaps, InputOverlap::getJobStartOffsets))
+            : ends);
   }
 
   @Override
@@ -235,49 +252,67 @@ public final class KafkaSourceFactory implements SourceFactory {
     return DeadLetterOptions.resolveId(RecordFormat.keepKeyPayloads(stored, kept));
   }
 
-  private static Optional<String> findReplayedOffsets(
-      SourceState other, ConnectorOptions options, List<String> splitIds) {
-    KafkaOptions previous = KafkaOptions.parse(other.options());
-    KafkaOptions next = KafkaOptions.parse(options);
-    if (!previous.state().topicId().equals(next.state().topicId())) {
-      return Optional.empty();
-    }
-    List<Integer> partitions = splitIds.stream().map(Integer::valueOf).toList();
-    List<PartitionPosition> positions =
-        previous
-            .state()
-            .getPositions(other.splits(), partitions.stream().reduce(-1, Math::max) + 1);
-    List<PartitionPosition> sinkStarts =
-        previous.state().getPositions(other.startSplits(), positions.size());
-    // After an accepted loss, the job may have read offsets below a sink's start again.
-    List<Long> firstOffsets =
-        IntStream.range(0, positions.size())
-            .mapToObj(
-                partition ->
-                    sinkStarts.get(partition).lossCount() == positions.get(partition).lossCount()
-                        ? sinkStarts.get(partition).offset()
-                        : previous.state().getStartPosition(partition).offset())
+  /** Returns a comparison for each topic that both jobs read. */
+  private static List<InputOverlap> listOverlaps(SourceState other, ConnectorOptions options) {
+    TopicSet otherTopics = TopicSet.parse(other.options());
+    TopicSet topics = TopicSet.parse(options);
+    return topics.names().stream()
+        .filter(otherTopics.names()::contains)
+        .map(
+            topic -> {
+              SourceState state = otherTopics.selectState(other, topic);
+              return new InputOverlap(
+                  state,
+                  KafkaOptions.parse(state.options()),
+                  KafkaOptions.parse(topics.selectOptions(options, topic)));
+            })
+        .filter(
+            overlap -> overlap.previous().state().topicId().equals(overlap.next().state().topicId()))
+        .toList();
+  }
+
+  private static Optional<String> findOffset(
+      SourceState other,
+      ConnectorOptions options,
+      List<String> splitIds,
+      BiFunction<InputOverlap, List<Integer>, Optional<String>> offsetFinder) {
+    TopicSet topics = TopicSet.parse(options);
+    return listOverlaps(other, options).stream()
+        .flatMap(
+            overlap ->
+                offsetFinder
+                    .apply(
+                        overlap,
+                        topics.selectIds(splitIds, overlap.next().topic()).stream()
+                            .map(Integer::valueOf)
+                            .toList())
+                    .stream())
+        .findFirst();
+  }
+
+  private static String formatOffsets(
+      String key, List<InputOverlap> overlaps, Function<InputOverlap, List<Long>> offsetGetter) {
+    return overlaps.getFirst().next().topicCount() == 1
+        ? key + ": " + offsetGetter.apply(overlaps.getFirst())
+        : overlaps.stream()
+            .map(overlap -> overlap.next().topic() + ": " + offsetGetter.apply(overlap))
+            .collect(Collectors.joining(", ", key + ": {", "}"));
+  }
+
+  /** A job whose start has passed its end would succeed without the records that it was to load. */
+  private static void checkRange(KafkaOptions options, List<Long> startOffsets) {
+    List<Long> endOffsets = options.state().endOffsets();
+    List<Long> lengths =
+        Streams.zip(startOffsets.stream(), endOffsets.stream(), (start, end) -> end - start)
             .toList();
-    for (int partition : partitions) {
-      long start =
-          Math.max(firstOffsets.get(partition), next.state().getStartPosition(partition).offset());
-      // An earlier release could set an end that the job had passed. Without a baseline, a saved
-      // offset beyond the end is only that of the last fetch.
-      long previousEnd =
-          previous.state().baseline().endOffsets().isEmpty()
-              ? previous.state().getEndOffset(partition)
-              : Math.max(
-                  previous.state().getEndOffset(partition), positions.get(partition).offset());
-      long end = Math.min(previousEnd, next.state().getEndOffset(partition));
-      if (start < end && (other.active() || start < positions.get(partition).offset())) {
-        return Optional.of(
-            "topic %s, partition %d from offset %d".formatted(next.topic(), partition, start)
-                + (other.startSplits().isEmpty()
-                    ? ""
-                    : " (a backfill needs end_offsets: " + firstOffsets + ")"));
-      }
+    boolean isEmpty = !lengths.isEmpty() && Collections.max(lengths) <= 0;
+    boolean isInverted = !lengths.isEmpty() && Collections.min(lengths) < 0;
+    if (options.startsAtLatest() ? isEmpty || isInverted : isEmpty && isInverted) {
+      throw new InvalidOptionException(
+          TopicState.END_OFFSETS,
+          "expected offsets after those at which the job starts, which are %s, but got %s; set an earlier start, or start_offsets"
+              .formatted(startOffsets, endOffsets));
     }
-    return Optional.empty();
   }
 
   /**

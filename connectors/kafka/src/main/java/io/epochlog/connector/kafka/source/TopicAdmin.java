@@ -1,5 +1,8 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.client.connector.InvalidOptionException;
+import java.time.Instant;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
@@ -231,19 +234,40 @@ public final class TopicAdmin implements AutoCloseable {
     return records;
   }
 
-  /** Returns each partition's offset at {@code position}, or its end if no record is that late. */
+  /** Returns each partition's first offset, or its end before the records of open transactions. */
   public List<Long> fetchOffsets(int partitionCount, OffsetSpec position) {
     List<TopicPartition> partitions = listPartitions(partitionCount);
-    // The end is read first, so that a record that arrives between the requests is not passed.
-    var ends = waitForResult(requestOffsets(partitions, OffsetSpec.latest()).all());
     var found = waitForResult(requestOffsets(partitions, position).all());
     return partitions.stream()
-        .map(
-            partition -> {
-              long offset = requireNonNull(found.get(partition)).offset();
-              return offset >= 0 ? offset : requireNonNull(ends.get(partition)).offset();
-            })
+        .map(partition -> requireNonNull(found.get(partition)).offset())
         .toList();
+  }
+
+  /** Resolves the option {@code start}. A partition without a record that late starts at its end. */
+  List<Long> fetchStartOffsets(int partitionCount) {
+    long startMillis = options.startMillis();
+    if (startMillis < 0) {
+      return fetchOffsets(
+          partitionCount, options.startsAtLatest() ? OffsetSpec.latest() : OffsetSpec.earliest());
+    }
+
+    boolean isFuture = startMillis > System.currentTimeMillis();
+    // The end is read first, so that a record that arrives between the requests is not passed.
+    List<Long> offsets = new ArrayList<>(fetchHighWatermarks(partitionCount));
+    fetchOffsetsAtTimes(
+            Maps.toMap(IntStream.range(0, partitionCount).iterator(), _ -> startMillis))
+        .forEach(
+            (partition, found) -> {
+              if (found.offset() >= 0) {
+                offsets.set(partition, found.offset());
+              } else if (isFuture) {
+                throw new InvalidOptionException(
+                    "start",
+                    "the time %s is in the future, so its offset in partition %d is not known yet; submit the job after that time"
+                        .formatted(Instant.ofEpochMilli(startMillis), partition));
+              }
+            });
+    return offsets;
   }
 
   /**

@@ -92,6 +92,14 @@ final class TopicSource {
     return guard.enforcesPlacement() && PlacementClaim.intersectRules(options, splits).isEmpty();
   }
 
+  /** Only under the placement check does each partition increase have an order barrier. */
+  boolean mayHaveMovedKeys(List<Split> splits) {
+    boolean hasGrown = !options.hasSubmittedPartitions() || splits.size() > options.getPartitionCount();
+    return !options.format().hasKeyColumnFrom(schema, "$partition")
+        && ((hasGrown && !guard.enforcesPlacement())
+            || PlacementClaim.intersectRules(options, splits).isEmpty());
+  }
+
   void setCheckpointReader(CheckpointReader checkpoints) {
     claims.setCheckpointReader(checkpoints);
   }

@@ -153,6 +153,31 @@ class KafkaSourceTest extends SourceContract {
   }
 
   @Test
+  void startsAtATimestampBehindAnOpenTransaction() throws Exception {
+    SourceSetup setup = createTopic(2);
+    long millis = System.currentTimeMillis() - 60_000;
+    KafkaProducer<String, String> producer = topic.createProducer();
+    producer.beginTransaction();
+    for (int partition = 0; partition < 2; partition++) {
+      producer.send(new ProducerRecord<>(topic.getName(), partition, millis - 1, null, formatRow(0))).get();
+    }
+    topic.sendRecords(List.of(new ProducerRecord<>(topic.getName(), 0, millis, null, formatRow(1))));
+
+    Source source = setup.setOption("start", Instant.ofEpochMilli(millis).toString()).createSource(SCHEMA);
+    producer.commitTransaction();
+    topic.sendValues(1, List.of(formatRow(2)));
+
+    assertThat(openReader(source).pollRows(2).getLongs(0)).containsExactlyInAnyOrder(1L, 2L);
+  }
+
+  @Test
+  void refusesAStartTimeInTheFuture() throws Exception {
+    SourceSetup setup = createTopic(1).setOption("start", Instant.now().plusSeconds(3600).toString());
+
+    assertThatThrownBy(setup::resolveOptions).hasMessageContaining("is in the future");
+  }
+
+  @Test
   void offsetThatRetentionRemovedStopsOnlyItsPartition() throws Exception {
     Source source = createSource(List.of(formatRows(0, 10), List.of(), formatRows(20, 22)));
     topic.deleteRecords(0, 4);

@@ -98,6 +98,17 @@ class SavedOffsetsTest {
   }
 
   @Test
+  void reportsMovedKeysAfterAPartitionIncreaseThatNoBarrierNeedFollow() throws Exception {
+    SourceJob job = submitJob(EVERY_RECORD);
+    assertThat(job.createSource().mayHaveMovedKeys(getState(job).splits())).isFalse();
+
+    topic.addPartitions(3);
+    job.updateJob(setup.setOption("partitions", "3"));
+
+    assertThat(job.createSource().mayHaveMovedKeys(getState(job).splits())).isTrue();
+  }
+
+  @Test
   void versionedSinkStopsAtAPartitionIncreaseIfTombstonesDelete() throws Exception {
     setup.setOption("tombstones", "delete");
     SourceJob job = submitJob(LATEST_RECORD_PER_KEY);
