@@ -1,5 +1,9 @@
 package io.epochlog.system;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.epochlog.rpc.CommandSender.RetentionWait;
+import io.epochlog.rpc.proto.ChangeJobRequest;
+import java.nio.file.Path;
 import static io.epochlog.system.TestCluster.JOB_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +59,29 @@ class FileKeyOrderIT {
         .contains("1.csv and ", "3.csv have rows of the same key");
     assertThat(cluster.tryCommand("job", "submit", writeJob(2, ONE_SHARD)).errors())
         .contains("1.csv and ", "3.csv have rows of the same key");
+  }
+
+  @Test
+  void addsFilesToShardsOnlyAfterAScanOfAllKeysOrAStatement() throws Exception {
+    Path first = Path.of(writeFile("1.csv", "id,v\n1,1\n"));
+    cluster.runCommand("job", "submit", writeJob(16, TWO_SHARDS));
+    cluster.runCommand("job", "wait", JOB_NAME);
+    Files.delete(first);
+    writeFile("2.csv", "id,v\n2,1\n");
+    ChangeJobRequest.Builder unscanned = ChangeJobRequest.newBuilder();
+    unscanned.getUpdateJobBuilder().addAddedSplitIds("2.csv").getSettingsBuilder().setJobName(JOB_NAME);
+
+    assertThatThrownBy(() -> cluster.getAdmin().changeJob(unscanned.build(), RetentionWait.NONE))
+        .as("the request of release 0.3.0")
+        .hasMessageContaining("which this command line does not check");
+    Path job = Path.of(writeJob(16, TWO_SHARDS));
+    assertThat(cluster.tryCommand("job", "update", job.toString()).errors())
+        .contains("1.csv no longer exists", "trust_deleted_files: true");
+
+    Files.writeString(job, Files.readString(job).replace("format:", "trust_deleted_files: true, format:"));
+    cluster.runCommand("job", "update", job.toString());
+    cluster.runCommand("job", "wait", JOB_NAME);
+    assertThat(cluster.getJob().getSinks(0).getCommittedRows()).isEqualTo(2);
   }
 
   /** Without its sharded sink, the job rotates the vnodes of the second file. */

@@ -1,5 +1,6 @@
 package io.epochlog.client.connector;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,35 @@ public interface Source {
   default Map<String, List<String>> createRequirementOptions(
       Set<InputRequirement> previous, List<Split> splits) {
     return Map.of();
+  }
+
+  /**
+   * Says why a key may have rows in two of {@code splitIds}, which include the splits that the job
+   * has finished. A command calls it if no sink could detect such a key, and may call it again as
+   * it does {@link #findUnprovenRequirements}.
+   */
+  default Optional<String> findSharedKey(List<String> splitIds) throws IOException {
+    if (!isPartitionedByKey()) {
+      return Optional.of("the source cannot show that each key is in one split");
+    }
+    checkInput();
+    return Optional.empty();
+  }
+
+  /**
+   * Refuses an update whose {@code addedIds} may have a key of the job's other splits. A command
+   * calls it if the sinks cannot compare their rows with all saved ones.
+   *
+   * @throws InvalidOptionException with a way to continue
+   */
+  default void checkAddedSplits(List<String> previousIds, List<String> addedIds) throws IOException {
+    Optional<String> conflict =
+        isPartitionedByKey()
+            ? findSharedKey(Stream.concat(previousIds.stream(), addedIds.stream()).toList())
+            : Optional.empty();
+    if (conflict.isPresent()) {
+      throw new InvalidOptionException("partitioned_by_key", conflict.get());
+    }
   }
 
   /**

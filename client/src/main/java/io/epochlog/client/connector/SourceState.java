@@ -1,5 +1,6 @@
 package io.epochlog.client.connector;
 
+import java.util.Set;
 import io.epochlog.core.schema.Schema;
 import java.util.List;
 
@@ -13,6 +14,7 @@ import java.util.List;
  * @param drained whether every sink has committed every row before the offsets
  * @param startSplits in {@link SourceFactory#findReplayedInput}, the offsets before which the table
  *     has got no input from the job. It is empty if the table may have all of it.
+ * @param requirements in {@link SourceFactory#resolveUpdate}, those of the job's present sinks
  */
 public record SourceState(
     ConnectorOptions options,
@@ -20,7 +22,19 @@ public record SourceState(
     boolean active,
     Schema schema,
     boolean drained,
-    List<Split> startSplits) {
+    List<Split> startSplits,
+    Set<InputRequirement> requirements) {
+  /** Creates a state whose sinks may have any requirement. */
+  public SourceState(
+      ConnectorOptions options,
+      List<Split> splits,
+      boolean active,
+      Schema schema,
+      boolean drained,
+      List<Split> startSplits) {
+    this(options, splits, active, schema, drained, startSplits, Set.of(InputRequirement.values()));
+  }
+
   /** Creates a state without {@code startSplits}. */
   public SourceState(
       ConnectorOptions options,
@@ -29,6 +43,11 @@ public record SourceState(
       Schema schema,
       boolean drained) {
     this(options, splits, active, schema, drained, List.of());
+  }
+
+  /** Returns this state for sinks that have {@code newRequirements}. */
+  public SourceState withRequirements(Set<InputRequirement> newRequirements) {
+    return new SourceState(options, splits, active, schema, drained, startSplits, newRequirements);
   }
 
   /** Returns the ids of the splits, in the order in which the job got them. */

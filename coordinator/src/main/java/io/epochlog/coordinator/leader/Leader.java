@@ -195,6 +195,7 @@ public final class Leader {
   private CompletableFuture<Response.Builder> handleCommand(Request request) {
     new ConsumerRequests(term, this::getReaders).checkCommand(request);
     new QueryCheck(term.getState()).checkRequest(request);
+    new FileScanCheck(term.getState()).checkChange(request.getChangeJob());
     if (request.getSubmitJob().getJob().hasEncryption()
         || request.getChangeJob().getSubmitJob().getJob().hasEncryption()
         || request.getChangeJob().getUpdateJob().hasEncryption()) {

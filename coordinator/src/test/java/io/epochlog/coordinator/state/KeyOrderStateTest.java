@@ -1,5 +1,9 @@
 package io.epochlog.coordinator.state;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.epochlog.rpc.proto.SinkStart;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
@@ -103,6 +107,32 @@ class KeyOrderStateTest extends StateMachineFixture {
     applyCommand(createAcceptance(0));
 
     assertThat(sink.toRecord().getAcceptedOrderEpoch()).isEqualTo(epoch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V0_4, false", "V0_5, true"})
+  void passesTheAcceptedOrderToAReplacementWithoutTheSinksProgress(FeatureLevel level, boolean isPassed) {
+    raiseFeatureLevel(level);
+    NewSink.Builder successor = createSink(UUID.randomUUID().toString());
+    addKeyedSink();
+    commitEpoch();
+    long epoch = getLog().getCommittedEpoch().value();
+    truncateToHead(SECOND_SINK_ID);
+    applyCommand(createAcceptance(epoch));
+
+    Command.Builder command = Command.newBuilder();
+    command
+        .getChangeJobBuilder()
+        .getAddSinkBuilder()
+        .setJobName("job")
+        .setSink(successor)
+        .setStart(SinkStart.START_REPLACING_SINK)
+        .setOtherSinkName(SECOND_SINK_ID)
+        .setDiscardRetained(true);
+    applyCommand(command);
+
+    assertThat(Objects.requireNonNull(getLog().findSink(successor.getSinkId())).getAcceptedOrderEpoch())
+        .isEqualTo(isPassed ? epoch : 0);
   }
 
   private static Command.Builder createAcceptance(long epoch) {

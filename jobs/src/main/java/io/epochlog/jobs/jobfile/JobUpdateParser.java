@@ -84,14 +84,15 @@ public final class JobUpdateParser {
         compareSchema(source.parseSchema(root));
       }
       SourceState state =
-          stored.getSourceState(declaresSchema ? job.getSchema() : stored.getSpec().getSchema());
+          stored.getSourceState(declaresSchema ? job.getSchema() : stored.getSpec().getSchema())
+ .withRequirements(stored.collectRequirements(connectors, stored.getSinks()));
       SourceUpdate resolved =
           section.callConnector(() -> source.factory().resolveUpdate(state, section.getOptions()));
       if (!declaresSchema) {
         compareSchema(source.parseSchema(root));
       }
       compareSource(source, state, resolved);
-      checkInput(source, compareSinks());
+      checkInput(source, resolved, compareSinks());
     }
     return new ParsedUpdate(update.build(), job.build(), changes);
   }
@@ -326,32 +327,57 @@ public final class JobUpdateParser {
                 ::checkAddedColumn);
   }
 
-  private void checkInput(SourceEntry entry, List<SinkEntry> sinks) {
+  private void checkInput(SourceEntry entry, SourceUpdate resolved, List<SinkEntry> sinks) {
     JobSpec spec = job.build();
+    ConnectorSection section = entry.section();
     Source source = entry.createSource(connectors, spec, sinks);
-    int splitCount = stored.record().getSplitsCount() + update.getAddedSplitIdsCount();
-    entry.section().runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitCount, sinks));
+    SourceState previous = stored.getSourceState();
+    List<String> splitIds = new ArrayList<>(previous.getSplitIds());
+    splitIds.addAll(update.getAddedSplitIdsList());
+    SplitCheck splits = new SplitCheck(connectors, spec, stored.countRanges(), splitIds, sinks);
+    section.runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitIds.size(), sinks));
+
     boolean gainsRequirement = stored.gainsRequirement(connectors, update.getSinksList());
+    boolean addsSplits = update.getAddedSplitIdsCount() > 0;
+    // A worker may have discovered the splits that the update lets it read.
+    boolean opensSplits = resolved.dependsOnOffsets() && !resolved.addedSplitIds().isEmpty();
+    if (addsSplits) {
+      checkSinksKeepTheirCheck(sinks);
+      if (stored.hasUncomparedRows(connectors, sinks.stream().map(SinkEntry::spec).toList())) {
+        section.runConnector(
+            () -> source.checkAddedSplits(previous.getSplitIds(), update.getAddedSplitIdsList()));
+      }
+    }
     if (gainsRequirement
-        || update.getAddedSplitIdsCount() > 0
+        || addsSplits
+        || opensSplits
         || stored.getSpec().getSource().getChecksKeyPlacement()) {
-      entry
-          .section()
-          .runConnector(() -> SourceEntry.checkSplitCount(connectors, spec, splitCount, sinks));
+      section.runConnector(splits::checkSplitCount);
     }
     if (gainsRequirement) {
-      entry
-          .section()
-          .runConnector(
-              () -> SourceEntry.checkPlacementSupport(connectors, spec, source, splitCount, sinks));
-      entry.section().runConnector(source::checkInput);
-      return;
+      section.runConnector(
+          () -> SourceEntry.checkPlacementSupport(connectors, spec, source, splitIds.size(), sinks));
+      section.runConnector(source::checkInput);
     }
+    if (update.hasSource() || addsSplits) {
+      section.runConnector(() -> source.checkUpdatedInput(previous.options()));
+    }
+  }
 
-    if (update.hasSource() || update.getAddedSplitIdsCount() > 0) {
-      entry
-          .section()
-          .runConnector(() -> source.checkUpdatedInput(stored.getSourceState().options()));
+  /**
+   * The first check of key order starts the vnode offsets. In an update that adds splits, that takes
+   * an order barrier, which would hide the keys that they share with the saved rows.
+   */
+  private void checkSinksKeepTheirCheck(List<SinkEntry> sinks) {
+    for (SinkEntry sink : sinks) {
+      if (!stored.getSpec().hasVnodeOffsetEpoch()
+          && SplitCheck.checksKeyOrder(job.build(), sink.spec())
+          && stored.gainsRequirement(connectors, List.of(sink.spec()))) {
+        throw sink.entry()
+            .createError(
+                "sink %s begins to need key order in an update that adds splits; change the sink first, and add the input with a second update"
+                    .formatted(sink.spec().getName()));
+      }
     }
   }
 

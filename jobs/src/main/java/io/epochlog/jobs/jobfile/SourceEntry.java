@@ -93,35 +93,6 @@ record SourceEntry(ConnectorSection section, SourceFactory factory) {
     }
   }
 
-  /** A sink tells at most as many splits apart as the job has vnodes. */
-  static void checkSplitCount(
-      ConnectorRegistry connectors, JobSpec job, int splitCount, List<SinkEntry> sinks)
-      throws IOException {
-    if (splitCount <= job.getVnodeCount()
-        || sinks.stream()
-            .noneMatch(
-                sink ->
-                    KeyOrderChecks.selectCheck(job, sink.spec()) == KeyOrderChecks.Check.SINK)) {
-      return;
-    }
-    ConnectorOptions options = connectors.createOptions(job.getSource().getConnector());
-    Source source =
-        connectors
-            .getSourceFactory(options.getType())
-            .createSource(
-                options,
-                Schemas.fromMessage(job.getSchema()),
-                job.getVnodeCount(),
-                Set.of(InputRequirement.KEY_ORDER, InputRequirement.FIXED_SPLIT_PER_KEY));
-    if (!source.isPartitionedByKey()) {
-      throw new InvalidOptionException(
-          "partitioned_by_key",
-          "a sink can check key order in at most as many splits as the job has vnodes, but the source has %d splits and the job %d vnodes; submit the job with more vnodes, or give the sink a version_column"
-              .formatted(splitCount, job.getVnodeCount()));
-    }
-    source.checkInput();
-  }
-
   /** Creates the source as the workers will. */
   Source createSource(ConnectorRegistry connectors, JobSpec job, List<SinkEntry> sinks) {
     return section.callConnector(

@@ -1,5 +1,7 @@
 package io.epochlog.jobs.jobfile;
 
+import io.epochlog.client.ownership.SharingRules;
+import java.util.TreeSet;
 import io.epochlog.rpc.proto.UnprovenRequirement;
 import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
@@ -89,9 +91,14 @@ public record StoredJob(JobRecord record) {
           ChangeJobRequest.Builder result =
               ChangeJobRequest.newBuilder().setOffsetsDigest(job.record().getOffsetsDigest());
           try {
-            source.get().findUnprovenRequirements(gained, splits).stream()
-                .sorted()
-                .forEach(requirement -> result.addUnprovenRequirements(requirement.name()));
+            Set<InputRequirement> unproven =
+                new TreeSet<>(source.get().findUnprovenRequirements(gained, splits));
+            if (!unproven.contains(InputRequirement.KEY_ORDER)
+                && job.mayHideSharedKey(source.get(), gained, sinks)
+                && source.get().findSharedKey(job.getSourceState().getSplitIds()).isPresent()) {
+              unproven.add(InputRequirement.KEY_ORDER);
+            }
+            unproven.forEach(requirement -> result.addUnprovenRequirements(requirement.name()));
             source
                 .get()
                 .createRequirementOptions(previous, splits)
@@ -105,6 +112,39 @@ public record StoredJob(JobRecord record) {
         });
   }
 
+  /** Returns whether {@code sinks} could not detect a key that the saved rows have in two splits. */
+  private boolean mayHideSharedKey(Source source, Set<InputRequirement> gained, List<SinkSpec> sinks) {
+    if (gained.contains(InputRequirement.FIXED_SPLIT_PER_KEY) && source.isPartitionedByKey()) {
+      return true;
+    }
+    // Before the vnode offsets, an added split has the vnodes of an earlier one.
+    boolean hasAlwaysHadOffsets = getSpec().hasVnodeOffsetEpoch() && getSpec().getVnodeOffsetEpoch() == 0;
+    return gained.contains(InputRequirement.KEY_ORDER)
+        && sinks.stream().anyMatch(sink -> SplitCheck.checksKeyOrder(getSpec(), sink))
+        && record.getSplitsCount() > countRanges()
+        && !hasAlwaysHadOffsets;
+  }
+
+  /** Returns whether one of {@code sinks} would not compare later rows with all that it has. */
+  boolean hasUncomparedRows(ConnectorRegistry connectors, List<SinkSpec> sinks) {
+    // The vnode offsets begin at an order barrier. No keyed sink has got an unproven row.
+    return collectRequirements(connectors, sinks).contains(InputRequirement.FIXED_SPLIT_PER_KEY)
+        || (getSpec().getVnodeOffsetEpoch() > getLastUnprovenEpoch()
+            && sinks.stream().anyMatch(sink -> SplitCheck.checksKeyOrder(getSpec(), sink)));
+  }
+
+  private long getLastUnprovenEpoch() {
+    return getSpec().getUnprovenRequirementsList().stream()
+        .filter(unproven -> unproven.getName().equals(InputRequirement.KEY_ORDER.name()))
+        .mapToLong(UnprovenRequirement::getLastEpoch)
+        .reduce(0, Math::max);
+  }
+
+  /** Returns the number of vnode ranges that the job's splits share. */
+  int countRanges() {
+    return Math.clamp(SharingRules.countSplitRanges(record), 1, getSpec().getVnodeCount());
+  }
+
   private static boolean hasUpsertSink(List<SinkSpec> sinks) {
     return sinks.stream().anyMatch(sink -> KeyOrderChecks.hasMode(sink, "upsert"));
   }
@@ -115,7 +155,7 @@ public record StoredJob(JobRecord record) {
         collectRequirements(connectors, sinks), collectRequirements(connectors, getSinks()));
   }
 
-  private Set<InputRequirement> collectRequirements(
+  Set<InputRequirement> collectRequirements(
       ConnectorRegistry connectors, List<SinkSpec> sinks) {
     return JobSources.collectRequirements(connectors, getSpec(), sinks);
   }
@@ -134,15 +174,10 @@ public record StoredJob(JobRecord record) {
         .mayHaveMovedKeys(getSourceState().splits())) {
       return Long.MAX_VALUE;
     }
-    Stream<Long> barrierEpochs =
-        Stream.concat(
-                Stream.of(spec.getReleasedBarrierEpoch()), spec.getOrderBarrierEpochsList().stream())
-            .filter(epoch -> epoch != spec.getHistoryEndEpoch());
-    Stream<Long> unprovenEpochs =
-        spec.getUnprovenRequirementsList().stream()
-            .filter(unproven -> unproven.getName().equals(InputRequirement.KEY_ORDER.name()))
-            .map(UnprovenRequirement::getLastEpoch);
-    return Stream.concat(barrierEpochs, unprovenEpochs).reduce(spec.getVnodeOffsetEpoch(), Math::max);
+    return Stream.concat(
+            Stream.of(spec.getReleasedBarrierEpoch()), spec.getOrderBarrierEpochsList().stream())
+        .filter(epoch -> epoch != spec.getHistoryEndEpoch())
+        .reduce(Math.max(spec.getVnodeOffsetEpoch(), getLastUnprovenEpoch()), Math::max);
   }
 
   /** Returns the update of {@code job skip}. */

@@ -1,5 +1,6 @@
 package io.epochlog.jobs.jobfile;
 
+import java.util.Set;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
@@ -54,6 +55,11 @@ public final class FakeConnectors {
     @Override
     public String getType() {
       return "table";
+    }
+
+    @Override
+    public Set<String> identifyTargets(ConnectorOptions options, Schema schema) {
+      return Set.of(options.getString("table"));
     }
 
     @Override

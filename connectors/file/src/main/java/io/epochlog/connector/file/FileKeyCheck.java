@@ -1,5 +1,6 @@
 package io.epochlog.connector.file;
 
+import java.util.Optional;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -29,7 +30,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Reads all files, and refuses a key that is in two of them. The keys' 128-bit digests are
+ * Reads files, and finds a key that is in two of them. The keys' 128-bit digests are
  * partitioned into temporary files, so that the heap holds one partition at a time.
  */
 final class FileKeyCheck {
@@ -49,11 +50,10 @@ final class FileKeyCheck {
     this.files = files;
   }
 
-  /** Throws {@link InvalidOptionException} if two splits of {@code source} have a common key. */
-  static void checkFiles(Source source, Schema schema) throws IOException {
-    List<String> files = source.discoverSplits();
+  /** Names two of {@code files}, which are splits of {@code source}, that have a common key. */
+  static Optional<String> findSharedKey(Source source, Schema schema, List<String> files) throws IOException {
     if (files.size() < 2) {
-      return;
+      return Optional.empty();
     }
     Path directory = Files.createTempDirectory("epochlog-keys-");
     try {
@@ -64,8 +64,12 @@ final class FileKeyCheck {
               .toList();
       check.writePartitions(paths);
       for (Path path : paths) {
-        check.checkPartition(path);
+        Optional<String> conflict = check.findConflict(path);
+        if (conflict.isPresent()) {
+          return conflict;
+        }
       }
+      return Optional.empty();
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -107,7 +111,7 @@ final class FileKeyCheck {
     }
   }
 
-  private void checkPartition(Path path) throws IOException {
+  private Optional<String> findConflict(Path path) throws IOException {
     Map<UUID, Integer> fileIndexesByDigest = new HashMap<>();
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
@@ -116,8 +120,7 @@ final class FileKeyCheck {
         int fileIndex = input.readInt();
         Integer otherIndex = fileIndexesByDigest.putIfAbsent(digest, fileIndex);
         if (otherIndex != null && otherIndex != fileIndex) {
-          throw new InvalidOptionException(
-              "partitioned_by_key",
+          return Optional.of(
               "files %s and %s have rows of the same key; put all rows of a key in one file"
                   .formatted(
                       files.get(Math.min(otherIndex, fileIndex)),
@@ -125,5 +128,6 @@ final class FileKeyCheck {
         }
       }
     }
+    return Optional.empty();
   }
 }

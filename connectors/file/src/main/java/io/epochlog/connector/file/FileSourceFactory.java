@@ -1,5 +1,8 @@
 package io.epochlog.connector.file;
 
+import io.epochlog.client.connector.InvalidOptionException;
+import java.util.stream.Collectors;
+import java.nio.file.Files;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
@@ -93,6 +96,8 @@ public final class FileSourceFactory implements SourceFactory {
     private final Schema schema;
     private final boolean needsFixedSplits;
     private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
+    private Set<String> scannedFiles = Set.of();
+    private Optional<String> sharedKey = Optional.empty();
 
     FileSource(FileOptions options, Schema schema, boolean needsFixedSplits) {
       this.needsFixedSplits = needsFixedSplits;
@@ -112,9 +117,33 @@ public final class FileSourceFactory implements SourceFactory {
 
     @Override
     public void checkInput() throws IOException {
-      if (needsFixedSplits) {
-        FileKeyCheck.checkFiles(this, schema);
+      Optional<String> conflict = needsFixedSplits ? scanKeys(discoverSplits()) : Optional.empty();
+      if (conflict.isPresent()) {
+        throw new InvalidOptionException("partitioned_by_key", conflict.get());
       }
+    }
+
+    @Override
+    public Optional<String> findSharedKey(List<String> splitIds) throws IOException {
+      Map<Boolean, List<String>> idsByExistence =
+          splitIds.stream()
+              .collect(Collectors.partitioningBy(id -> Files.exists(options.baseDirectory().resolve(id))));
+      List<String> deletedIds = idsByExistence.getOrDefault(false, List.of());
+      if (!deletedIds.isEmpty() && !options.trustsDeletedFiles()) {
+        return Optional.of(
+            "file %s no longer exists, so its keys cannot be compared with those of the other files; restore it, or set trust_deleted_files: true in the source if no key is in two of the job's files"
+                .formatted(deletedIds.getFirst()));
+      }
+      return scanKeys(idsByExistence.getOrDefault(true, List.of()));
+    }
+
+    /** One command may ask several times about the same files. */
+    private synchronized Optional<String> scanKeys(List<String> files) throws IOException {
+      if (!scannedFiles.equals(Set.copyOf(files))) {
+        sharedKey = FileKeyCheck.findSharedKey(this, schema, files);
+        scannedFiles = Set.copyOf(files);
+      }
+      return sharedKey;
     }
 
     @Override

@@ -195,6 +195,10 @@ public final class JobCommands {
     } else {
       checkRetained(log, replaced, log.getCommittedEpoch().value(), addition.getDiscardRetained());
     }
+    if (state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5)) {
+      // In the same table, the successor compares its rows with the positions of the accepted ones.
+      record.setAcceptedOrderEpoch(replaced.getAcceptedOrderEpoch());
+    }
     if (hasIdentity) {
       record.addAllReplacedSinks(replaced.listAsReplaced(inherits));
     }

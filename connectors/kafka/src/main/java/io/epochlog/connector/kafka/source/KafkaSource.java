@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.kafka.source.keyorder.TopicKeys;
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.CheckpointReadingSource;
@@ -33,6 +35,7 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
   private final TopicSet topicSet;
   private final List<TopicSource> topics;
   private final InputCheck inputCheck;
+  private final TopicKeys topicKeys;
 
   KafkaSource(ConnectorOptions options, Schema schema, Set<InputRequirement> requirements) {
     TopicSet parsed = TopicSet.parse(options);
@@ -44,6 +47,7 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
             .toList();
     inputCheck =
         new InputCheck(topics.stream().map(TopicSource::getOptions).toList(), schema, requirements);
+    topicKeys = new TopicKeys(inputCheck.topics(), schema);
   }
 
   @Override
@@ -114,6 +118,28 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
       }
     }
     return valuesByKey;
+  }
+
+  /** {@link SavedRowsCheck} covers the partitions of each topic. */
+  @Override
+  public Optional<String> findSharedKey(List<String> splitIds) throws IOException {
+    return topicKeys.findSharedKey();
+  }
+
+  @Override
+  public void checkAddedSplits(List<String> previousIds, List<String> addedIds) throws IOException {
+    for (TopicSource topic : topics) {
+      if (topicSet.selectIds(previousIds, topic.getName()).isEmpty()
+          && topic.getOptions().keyOrderCheck() != KafkaOptions.KeyOrderCheck.SINK) {
+        Optional<String> conflict = topicKeys.findSharedKey();
+        if (conflict.isPresent()) {
+          throw new InvalidOptionException(
+              "topic",
+              "topic %1$s may have older records of keys that the job has saved: %2$s; set key_order_check: {%1$s: sink} in the source, and reload any keys that are in two topics once the job has caught up"
+                  .formatted(topic.getName(), conflict.get()));
+        }
+      }
+    }
   }
 
   @Override

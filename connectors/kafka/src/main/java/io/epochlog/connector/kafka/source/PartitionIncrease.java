@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import java.util.List;
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -60,7 +61,8 @@ final class PartitionIncrease {
             && resolveSourceCheck(unread, mayHideMove);
     // Under the source's check, an unread record that precedes the increase stops its partition.
     // Otherwise a saved record may have overtaken it, which a barrier would hide from the sinks.
-    boolean isOrdered = hasStopped && (keepsSourceCheck || !(wasBehind() || mayHideMove));
+    boolean isOrdered =
+        hasStopped && (keepsSourceCheck || !(wasBehind() || mayHideMove || hasUnmeasuredLag()));
     if (hasStopped && !isOrdered) {
       NOTICES.info(
           "The job had not read topic {} to its end when it gained partitions, so the order of moved keys is unknown. A sink that needs key order stops at the first.",
@@ -118,12 +120,7 @@ final class PartitionIncrease {
    * so equal sums show that all older records are saved.
    */
   private boolean mayHideMove() throws IOException {
-    long savedSum =
-        stored.state().getPositions(current.splits(), stored.getPartitionCount()).stream()
-            .mapToLong(PartitionPosition::offset)
-            .sum();
-    if (current.splits().stream()
-        .allMatch(split -> new PartitionHistory(split.offset()).getEndOffsetSum() <= savedSum)) {
+    if (getMeasuredEndSum() <= sumOffsets(current.splits())) {
       return false;
     }
     if (stored.keyOrderCheck() != KafkaOptions.KeyOrderCheck.SOURCE
@@ -134,6 +131,35 @@ final class PartitionIncrease {
     AtomicBoolean hasMisplacedKey = new AtomicBoolean();
     MisplacedKeys.scanKeys(current, options, _ -> hasMisplacedKey.set(true));
     return hasMisplacedKey.get();
+  }
+
+  /**
+   * Returns whether records are unread that may precede a saved one, after which the job has not
+   * read the high watermarks. It does that only while it has no end, and a sink checks key order.
+   */
+  private boolean hasUnmeasuredLag() throws IOException {
+    long savedSum = sumOffsets(current.splits());
+    if (!new TopicGuard(stored, current.requirements(), current.schema()).needsKeyOrder()
+        || !stored.canMoveKeys(current.schema())
+        || savedSum <= Math.max(sumOffsets(List.of()), getMeasuredEndSum())) {
+      return false;
+    }
+    List<Long> ends =
+        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(stored.getPartitionCount()));
+    return TopicScan.countOffsets(stored.state().getPositions(current.splits(), ends.size()), ends) > 0;
+  }
+
+  private long getMeasuredEndSum() {
+    return current.splits().stream()
+        .mapToLong(split -> new PartitionHistory(split.offset()).getEndOffsetSum())
+        .reduce(0, Math::max);
+  }
+
+  /** Sums the former partitions. One that {@code splits} lack is at its start. */
+  private long sumOffsets(List<Split> splits) {
+    return stored.state().getPositions(splits, stored.getPartitionCount()).stream()
+        .mapToLong(PartitionPosition::offset)
+        .sum();
   }
 
   private boolean wasBehind() {

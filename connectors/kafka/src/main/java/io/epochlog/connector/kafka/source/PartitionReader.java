@@ -40,6 +40,9 @@ final class PartitionReader {
   /** Bounds the time of a poll among records that yield no row. */
   private static final int MAX_RECORDS_PER_POLL = 1 << 14;
 
+  /** Another partition may withdraw its proposal a few checkpoints later. */
+  private static final int MAX_TIE_RETRY_COUNT = 5;
+
   private final KafkaOptions options;
   private final Split split;
   private final int partition;
@@ -78,6 +81,7 @@ final class PartitionReader {
   private @Nullable SplitError rejection;
   private long rejectionNanos;
   private long rejectedOffset;
+  private int tieRetryCount;
   private long resumeNanos = System.nanoTime();
 
   PartitionReader(
@@ -221,7 +225,14 @@ final class PartitionReader {
   private boolean pollProposal(Runnable inputListener) {
     PlacementCheck.Result result =
         placement == null ? PlacementCheck.Result.ACCEPTED : placement.pollProposal(inputListener);
-    if (result == PlacementCheck.Result.REJECTED) {
+    SkippedRecords skipped = options.state().skippedRecords();
+    // In a tie, the records that job skip has not named get the next proposals.
+    boolean winsTie =
+        result == PlacementCheck.Result.TIED
+            && !skipped.ranges().isEmpty()
+            && !skipped.containsRecord(partition, rejectedOffset)
+            && tieRetryCount++ < MAX_TIE_RETRY_COUNT;
+    if (!winsTie && (result == PlacementCheck.Result.REJECTED || result == PlacementCheck.Result.TIED)) {
       stopAtMisplacement();
     }
     return result != PlacementCheck.Result.PENDING;
@@ -272,7 +283,8 @@ final class PartitionReader {
   private void stopAtMisplacement() {
     stopAtRecord(
         guard.describeMisplacement(options.describePosition(partition, rejectedOffset))
-            + ", run job update, and reload any keys that a producer has moved");
+            + (guard.enforcesPlacement() ? ", run job update" : "")
+            + ", and reload any keys that a producer has moved");
   }
 
   private void stopAtRecord(String error) {

@@ -73,8 +73,13 @@ public record TopicGuard(
 
   /** Returns the error for the record at {@code position}, which has failed the placement check. */
   String describeMisplacement(String position) {
-    return position
-        + ": no known partitioner places both this record and the others by the schema's key, so a key may be in two partitions, and a sink needs key order; "
+    String cause =
+        position
+            + ": no known partitioner places both this record and the others by the schema's key, so a key may be in two partitions, and a sink needs key order; ";
+    if (!enforcesPlacement()) {
+      return cause + "run epochlog cluster finalize-upgrade, after which the sinks check each key";
+    }
+    return cause
         + (requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
             ? "a sharded or plug-in sink cannot check that itself, so first replace it with a SQL sink of one shard, and then "
             : "")

@@ -106,7 +106,8 @@ record TopicSet(List<String> names) {
         job.active(),
         job.schema(),
         job.drained(),
-        selectSplits(job.startSplits(), topic));
+        selectSplits(job.startSplits(), topic),
+ job.requirements());
   }
 
   /** Returns the splits of {@code topic}, named by partition. */

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import com.google.common.base.Suppliers;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -40,6 +42,7 @@ import java.util.stream.Stream;
 final class TopicSource {
   private final KafkaOptions options;
   private final TopicGuard guard;
+  private final boolean isBelowSinkCheckLevel;
   private final Schema schema;
   private final List<Fetcher> fetchers;
   private final PublishedOffsets publishedOffsets;
@@ -54,6 +57,7 @@ final class TopicSource {
     options = KafkaOptions.parse(selected);
     options.format().checkJob(schema, requirements);
     guard = new TopicGuard(options, requirements, schema);
+    isBelowSinkCheckLevel = !selected.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
     fetchers = Stream.generate(() -> new Fetcher(guard)).limit(options.consumerCount()).toList();
     publishedOffsets = new PublishedOffsets(options);
     deadLetters = new DeadLetterPublisher(limitFetches(selected, 1 << 20), schema);
@@ -144,14 +148,23 @@ final class TopicSource {
                             options, Integer.parseInt(split.id()), backupWriter, letterFactory)),
                     laterEvents,
                     options.canMoveKeys(schema)
-                        ? new PlacementCheck(
-                            PlacementClaim.getClaim(options, split),
-                            matcher,
-                            claims,
-                            guard.enforcesPlacement())
+                        ? createPlacementCheck(split, matcher)
                         : null,
                     recordKeys))
         .toList();
+  }
+
+  private PlacementCheck createPlacementCheck(Split split, PlacementMatcher matcher) {
+    PlacementClaim claim = PlacementClaim.getClaim(options, split);
+    // Below level 0.4 the cluster can go back to release 0.3.0, whose sinks check nothing. So the
+    // source keeps that release's check of the partitioner, unless it has found none.
+    boolean continuesFormerCheck =
+        isBelowSinkCheckLevel
+            && guard.requirements().contains(InputRequirement.KEY_ORDER)
+            && (claim.rules().equals(PlacementRules.ALL)
+                ? !claim.isPartial()
+                : claim.rules().partitionerMask() != 0);
+    return new PlacementCheck(claim, matcher, claims, guard.enforcesPlacement() || continuesFormerCheck);
   }
 
   /**

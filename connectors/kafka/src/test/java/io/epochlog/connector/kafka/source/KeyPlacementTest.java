@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+
+import io.epochlog.core.feature.FeatureLevel;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.FIXED_SPLIT_PER_KEY;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
@@ -130,6 +132,49 @@ class KeyPlacementTest {
     job.skipRecords(record);
 
     assertThat(job.resumeJob().pollRows(KEY_COUNT).getLongs(1)).containsOnly(2L);
+  }
+
+  /** With one valid partition, the proposals are tied, and only job skip decides. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void jobSkipDropsAFirstRecordThatAnotherPartitionerHasPlaced(int validPartitionCount) throws Exception {
+    setup.setOption("key_order_check", "source");
+    SourceJob job = submitJob(KEY_ORDER);
+    long strayId =
+        LongStream.range(0, KEY_COUNT)
+            .filter(id -> placeByCrc32(id) == 0 && placeByMurmur2(id) != 0 && id % 4 != 0)
+ .filter(id -> !isPlacedByFnv1a(id, 0))
+ .findFirst()
+            .orElseThrow();
+    sendRow(0, strayId, 1);
+    for (int partition = 1; partition <= validPartitionCount; partition++) {
+      int expected = partition;
+      long id =
+          LongStream.range(0, KEY_COUNT)
+              .filter(key -> placeByMurmur2(key) == expected && placeByCrc32(key) != expected)
+              .findFirst()
+              .orElseThrow();
+      sendRow(partition, id, 2);
+    }
+    job.skipRecords(topic.getName() + ":0:0");
+    job.delayCheckpointUntilProposals(validPartitionCount + 1);
+
+    assertThat(job.resumeJob().pollRows(validPartitionCount).getLongs(1)).containsOnly(2L);
+  }
+
+  /** After going back, release 0.3.0 would deliver the record without any check. */
+  @Test
+  void keepsCheckingAKnownPartitionerUntilTheUpgradeIsFinalized() throws Exception {
+    SourceJob job = submitJob(KEY_ORDER);
+    job.setFeatureLevel(FeatureLevel.V0_3);
+    sendVersion(1);
+    SourceDriver driver = job.resumeJob().pollRows(KEY_COUNT);
+
+    sendMisplacedRow(7, 2);
+
+    assertThat(driver.pollUntilError().message()).contains(MISPLACED, "finalize-upgrade");
+    job.setFeatureLevel(FeatureLevel.V0_4);
+    assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(2L);
   }
 
   /** Each worker's own records fit one known partitioner, but not the same one. */
@@ -475,6 +520,14 @@ class KeyPlacementTest {
 
   private static int placeByMurmur2(long id) {
     return Utils.toPositive(Utils.murmur2(Utils.utf8(Long.toString(id)))) % 4;
+  }
+
+  private static boolean isPlacedByFnv1a(long id, int partition) {
+    int hash = 0x811c9dc5;
+    for (byte value : Utils.utf8(Long.toString(id))) {
+      hash = (hash ^ value) * 0x01000193;
+    }
+    return Math.abs((long) hash) % 4 == partition;
   }
 
   private static int placeByCrc32(long id) {

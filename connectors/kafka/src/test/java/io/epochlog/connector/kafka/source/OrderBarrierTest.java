@@ -273,6 +273,23 @@ class OrderBarrierTest {
     }
   }
 
+  /** A job with an end does not read the high watermarks after its fetches. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "1, true"})
+  void addsABarrierAfterAnEndOnlyIfNoRecordIsUnread(String firstEnd, boolean expectsBarrier)
+      throws Exception {
+    sendRow(0, 1, 1);
+    sendRow(1, 1, 2);
+    setup.setOption("key_order_check", "sink").setOption("end_offsets", firstEnd, "1");
+    try (SourceJob job = submitJob(KEY_ORDER)) {
+      job.resumeJob().pollToEnd();
+      topic.addPartitions(3);
+
+      assertThat(job.updateJob(setup.setOption("end_offsets").setOption("partitions", "3")).orderBarrier())
+          .isEqualTo(expectsBarrier);
+    }
+  }
+
   private SourceJob submitJob(InputRequirement requirement) throws IOException {
     return new SourceJob(setup.resolveOptions(SourceJob.SCHEMA), requirement);
   }

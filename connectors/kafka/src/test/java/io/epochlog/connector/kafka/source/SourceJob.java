@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
+import io.epochlog.core.feature.FeatureLevel;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -35,6 +37,7 @@ final class SourceJob implements AutoCloseable {
   private final Map<String, ByteString> offsets = new LinkedHashMap<>();
   private ConnectorOptions stored;
   private @Nullable SourceDriver driver;
+  private int requiredProposalCount;
   private volatile List<Split> checkpoint = List.of();
 
   SourceJob(ConnectorOptions resolved, InputRequirement... requirements) throws IOException {
@@ -78,10 +81,24 @@ final class SourceJob implements AutoCloseable {
         () -> {
           Map<String, ByteString> merged = new LinkedHashMap<>(offsets);
           merged.putAll(started.getReader().getOffsets());
-          checkpoint = createSplits(merged);
+          List<Split> splits = createSplits(merged);
+          if (splits.stream().filter(SourceJob::hasProposal).count() >= requiredProposalCount) {
+            requiredProposalCount = 0;
+            checkpoint = splits;
+          }
         });
     driver = started;
     return started;
+  }
+
+  /** Makes the first proposals of {@code count} partitions enter one checkpoint. */
+  void delayCheckpointUntilProposals(int count) {
+    requiredProposalCount = count;
+  }
+
+  private static boolean hasProposal(Split split) {
+    PlacementClaim claim = new PartitionHistory(split.offset()).getClaim();
+    return claim != null && claim.proposalId() != 0;
   }
 
   private static List<Split> createSplits(Map<String, ByteString> offsetsById) {
@@ -90,13 +107,17 @@ final class SourceJob implements AutoCloseable {
         .toList();
   }
 
+  void setFeatureLevel(FeatureLevel level) {
+    stored = stored.withFeatureLevel(level);
+  }
+
   void setOffset(int partition, ByteString offset) {
     offsets.put(Integer.toString(partition), offset);
   }
 
   SourceState getState(boolean active, boolean drained) {
     close();
-    return new SourceState(stored, createSplits(offsets), active, SCHEMA, drained);
+    return new SourceState(stored, createSplits(offsets), active, SCHEMA, drained).withRequirements(requirements);
   }
 
   SourceUpdate updateJob(SourceSetup setup) throws IOException {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
+import java.util.LinkedHashSet;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import java.util.HashSet;
@@ -20,8 +21,10 @@ public final class CheckpointedClaims {
    *
    * @param savedRules the rules that place all saved records
    * @param commonRules those of them that are also in the proposals that can still succeed
+   * @param majorityRules if there is no common rule, rules that over half of those proposals share
    */
-  record Summary(PlacementRules savedRules, PlacementRules commonRules, Set<Long> proposalIds) {}
+  record Summary(
+      PlacementRules savedRules, PlacementRules commonRules, PlacementRules majorityRules, Set<Long> proposalIds) {}
 
   private final KafkaOptions options;
   private CheckpointReader checkpoints = CompletableFuture::new;
@@ -59,6 +62,29 @@ public final class CheckpointedClaims {
         common = common.intersectWith(claim.proposedRules());
       }
     }
-    return new Summary(saved, common, proposalIds);
+    return new Summary(saved, common, common.isEmpty() ? findMajorityRules(saved, claims) : common, proposalIds);
+  }
+
+  private static PlacementRules findMajorityRules(PlacementRules saved, List<PlacementClaim> claims) {
+    List<PlacementRules> proposals =
+        claims.stream()
+            .filter(PlacementClaim::hasProposal)
+            .map(claim -> saved.intersectWith(claim.proposedRules()))
+            .filter(rules -> !rules.isEmpty())
+            .toList();
+    for (PlacementRules first : new LinkedHashSet<>(proposals)) {
+      PlacementRules shared = first;
+      int supporterCount = 0;
+      for (PlacementRules proposal : proposals) {
+        if (!shared.intersectWith(proposal).isEmpty()) {
+          shared = shared.intersectWith(proposal);
+          supporterCount++;
+        }
+      }
+      if (2 * supporterCount > proposals.size()) {
+        return shared;
+      }
+    }
+    return PlacementRules.NONE;
   }
 }

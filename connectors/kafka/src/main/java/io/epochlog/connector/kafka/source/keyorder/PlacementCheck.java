@@ -27,7 +27,9 @@ public final class PlacementCheck {
     ACCEPTED,
     /** The reader reads the record again once {@link #pollProposal} accepts the proposal. */
     PENDING,
-    REJECTED
+    REJECTED,
+    /** The proposal has failed only because of other open ones, and no majority has prevailed. */
+    TIED
   }
 
   private final PlacementMatcher matcher;
@@ -102,7 +104,11 @@ public final class PlacementCheck {
     return Result.PENDING;
   }
 
-  /** Returns the outcome of the open proposal, or {@link Result#ACCEPTED} without one. */
+  /**
+   * Returns the outcome of the open proposal, or {@link Result#ACCEPTED} if the reader is to check
+   * its next record. If open proposals contradict each other, all fail, and those of a majority are
+   * made again. So a stray record stops only its own partition.
+   */
   public Result pollProposal(Runnable inputListener) {
     if (!claim.hasProposal()) {
       return Result.ACCEPTED;
@@ -113,13 +119,20 @@ public final class PlacementCheck {
       savedRules = summary.resultNow().savedRules();
       boolean isAgreed =
           !summary.resultNow().commonRules().intersectWith(claim.proposedRules()).isEmpty();
+      PlacementRules majorityRules = summary.resultNow().majorityRules();
+      boolean isInMajority = !majorityRules.intersectWith(claim.proposedRules()).isEmpty();
+      // Then checkRows rejects the record, which lets the reader skip it.
+      boolean contradictsSavedRecords = savedRules.intersectWith(claim.proposedRules()).isEmpty();
       // The claim must not shrink to the common rules: fewer rules admit records that no other
       // partition has agreed to.
       claim =
           isAgreed
               ? claim.withRules(claim.proposedRules(), /* agreed= */ true)
               : claim.withoutProposal();
-      return isAgreed ? Result.ACCEPTED : Result.REJECTED;
+      if (isAgreed || isInMajority || contradictsSavedRecords) {
+        return Result.ACCEPTED;
+      }
+      return majorityRules.isEmpty() ? Result.TIED : Result.REJECTED;
     }
     if (summary == null || summary.isDone()) {
       summary = summaryRequests.get();

@@ -52,16 +52,7 @@ public final class SharedKeys {
     }
 
     KeyHasher hasher = new KeyHasher(schema);
-    LongStream.Builder hashes = LongStream.builder();
-    new RowScanner(added, schema)
-        .scanAllRows(
-            starts,
-            ends,
-            (_, rows, row) -> {
-              hashes.add(hasher.computeHash(rows, row));
-              return true;
-            });
-    long[] sortedHashes = hashes.build().sorted().toArray();
+    long[] sortedHashes = hashKeys(added, schema, starts, ends);
     List<String> sharedKeys = new ArrayList<>();
     new RowScanner(checked, schema)
         .scanAllRows(
@@ -74,6 +65,22 @@ public final class SharedKeys {
               return sharedKeys.isEmpty();
             });
     return sharedKeys.stream().findFirst().map(key -> "both topics have the key " + key);
+  }
+
+  /** Returns the sorted hashes of the keys in the ranges. */
+  static long[] hashKeys(KafkaOptions topic, Schema schema, List<Long> starts, List<Long> ends)
+      throws IOException {
+    KeyHasher hasher = new KeyHasher(schema);
+    LongStream.Builder hashes = LongStream.builder();
+    new RowScanner(topic, schema)
+        .scanAllRows(
+            starts,
+            ends,
+            (_, rows, row) -> {
+              hashes.add(hasher.computeHash(rows, row));
+              return true;
+            });
+    return hashes.build().sorted().toArray();
   }
 
   private static List<Long> getUncomparedEnds(TopicState state) {

@@ -180,7 +180,7 @@ class PlacementCheckTest {
             .as("seed %d", seed)
             .isEqualTo(partition);
       }
-      rejectionCount += result == PlacementCheck.Result.REJECTED ? 1 : 0;
+      rejectionCount += result == PlacementCheck.Result.REJECTED || result == PlacementCheck.Result.TIED ? 1 : 0;
     }
 
     private void restartReaders() {

@@ -1,0 +1,81 @@
+package io.epochlog.connector.kafka.source.keyorder;
+
+import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.TopicScan;
+import io.epochlog.connector.kafka.source.TopicState;
+import io.epochlog.core.schema.Schema;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Finds a key that is in two topics of a job. Each call reads only the records that the previous
+ * one has not. Thread-safe.
+ */
+public final class TopicKeys {
+  /** The sorted key hashes of one scan. */
+  private record Scan(String topic, long[] hashes) {}
+
+  private final List<KafkaOptions> topics;
+  private final Schema schema;
+  private final List<Scan> scans = new ArrayList<>();
+  private final Map<String, List<Long>> scannedEndsByTopic = new HashMap<>();
+  private long recordCount;
+  private Optional<String> conflict = Optional.empty();
+
+  public TopicKeys(List<KafkaOptions> topics, Schema schema) {
+    this.topics = topics;
+    this.schema = schema;
+  }
+
+  /** Says why a key may have records in two topics, from the job's start to their present ends. */
+  public synchronized Optional<String> findSharedKey() throws IOException {
+    if (topics.size() == 1 || topics.getFirst().format().hasKeyColumnFrom(schema, "$topic")) {
+      return Optional.empty();
+    }
+    for (KafkaOptions topic : topics) {
+      if (conflict.isEmpty()) {
+        conflict = scanTopic(topic);
+      }
+    }
+    return conflict;
+  }
+
+  private Optional<String> scanTopic(KafkaOptions topic) throws IOException {
+    String name = topic.topic();
+    List<Long> scanned = scannedEndsByTopic.getOrDefault(name, topic.state().startOffsets());
+    if (!scannedEndsByTopic.containsKey(name) && SharedKeys.mayLackKeys(topic, scanned)) {
+      return Optional.of("Kafka may have removed saved records of topic " + name);
+    }
+    List<Long> ends =
+        TopicAdmin.runQuery(topic, admin -> admin.fetchHighWatermarks(admin.fetchPartitionCount()));
+    List<Long> starts =
+        IntStream.range(0, ends.size())
+            .mapToObj(partition -> TopicState.getOrZero(scanned, partition))
+            .toList();
+    recordCount += TopicScan.countOffsets(TopicScan.createPositions(starts), ends);
+    if (recordCount > SharedKeys.MAX_RECORD_COUNT) {
+      return Optional.of(
+          "the topics have over %d records, too many to compare their keys"
+              .formatted(SharedKeys.MAX_RECORD_COUNT));
+    }
+
+    long[] hashes = SharedKeys.hashKeys(topic, schema, starts, ends);
+    scannedEndsByTopic.put(name, ends);
+    scans.add(new Scan(name, hashes));
+    return scans.stream()
+        .filter(other -> !other.topic().equals(name))
+        .filter(
+            other ->
+                LongStream.of(hashes).anyMatch(hash -> Arrays.binarySearch(other.hashes(), hash) >= 0))
+        .findFirst()
+        .map(other -> "topics %s and %s have a common key".formatted(other.topic(), name));
+  }
+}
