@@ -1,12 +1,12 @@
 package io.epochlog.jobs;
 
-import io.epochlog.jobs.jobfile.SinkTargets;
 import com.google.common.collect.Sets;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.client.ownership.SharingRules.OtherWriter;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.jobfile.SinkTargets;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobSpec;
@@ -109,7 +109,8 @@ record BackfillRules(SharingRules rules, OtherWriter other, JobSpec job, SinkSpe
     return targets.stream()
         .allMatch(
             target -> {
-              boolean hasSameStart = target.getStartSplitsList().equals(refused.getStartSplitsList());
+              boolean hasSameStart =
+                  target.getStartSplitsList().equals(refused.getStartSplitsList());
               return search.isObsolete(target)
                   ? !hasSameStart
                   : hasSameStart && haveSameTables(target, refused);
@@ -118,7 +119,8 @@ record BackfillRules(SharingRules rules, OtherWriter other, JobSpec job, SinkSpe
 
   private boolean haveSameTables(TargetRecord first, TargetRecord second) {
     JobSpec spec = other.job().getSpec();
-    return (first.getTableIdsCount() > 0 && first.getTableIdsList().equals(second.getTableIdsList()))
+    return (first.getTableIdsCount() > 0
+            && first.getTableIdsList().equals(second.getTableIdsList()))
         || SinkTargets.identifyTargets(rules.connectors(), spec, first.getSpec())
             .equals(SinkTargets.identifyTargets(rules.connectors(), spec, second.getSpec()));
   }

@@ -1,7 +1,6 @@
 package io.epochlog.jobs;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Sets;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.ownership.SharingRules;
@@ -14,7 +13,6 @@ import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
-import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.TableAdoption;
@@ -24,10 +22,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Refuses, with a {@link CommandException}, a change that would write rows into a table twice. */
@@ -336,7 +332,8 @@ public final class ReplayGuard {
         .max(Comparator.comparingLong(shared -> shared.target().getLastEpoch()));
   }
 
-  private void checkSharedTarget(SharedTarget shared, TargetSearch search, StoredJob job, SinkSpec sink) {
+  private void checkSharedTarget(
+      SharedTarget shared, TargetSearch search, StoredJob job, SinkSpec sink) {
     if (!belongsTo(shared, job)) {
       if (!search.isObsolete(shared.target())) {
         checkInput(shared, search, job.getSpec(), job.getSourceState().getSplitIds(), sink);
@@ -416,7 +413,9 @@ public final class ReplayGuard {
     backfill.checkOlderInput(splitIds);
   }
 
-  /** Refuses a sharded table of two jobs if {@code checked}, which is one of them, rotates vnodes. */
+  /**
+   * Refuses a sharded table of two jobs if {@code checked}, which is one of them, rotates vnodes.
+   */
   private static void checkRotation(OtherWriter other, JobSpec job, JobRecord checked) {
     if (SharingRules.hasRotatedVnodes(checked)) {
       throw new CommandException(

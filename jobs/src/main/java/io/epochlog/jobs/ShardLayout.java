@@ -106,8 +106,8 @@ public record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec 
   }
 
   /**
-   * Refuses a sharded sink on rows whose keys may have had other vnodes when they were written. Such
-   * a row is in the shard of its former vnode, which gets no later row of the key.
+   * Refuses a sharded sink on rows whose keys may have had other vnodes when they were written.
+   * Such a row is in the shard of its former vnode, which gets no later row of the key.
    *
    * @param replacedName the sink that it replaces, or an empty string
    */
@@ -128,7 +128,8 @@ public record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec 
       }
       problem = "its tables may have rows from before that";
     } catch (SinkException e) {
-      problem = "its tables cannot be read: " + Formats.formatSingleLine(String.valueOf(e.getMessage()));
+      problem =
+          "its tables cannot be read: " + Formats.formatSingleLine(String.valueOf(e.getMessage()));
     }
     throw new CommandException(
         ("sink %s could store keys in two shards, because keys of job %s %s, as they do at a partition"

@@ -166,7 +166,10 @@ class ReplayGuardTest {
     JobRecord.Builder first = JobRecord.newBuilder().setSpec(createJob("first")).setDropped(true);
     first.addTargetsBuilder().setSinkId(UUID.randomUUID().toString()).setSpec(SHARDED_SINK);
     for (String id : List.of("a", "b")) {
-      first.addSplitsBuilder().setSplitId(id).setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT)));
+      first
+          .addSplitsBuilder()
+          .setSplitId(id)
+          .setVnodes(VnodeRanges.toMessage(new VnodeRange(0, VNODE_COUNT)));
     }
     ReplayGuard guard =
         new ReplayGuard(CONNECTORS, List.of(first.build()), _ -> Optional.of(first.build()));
@@ -186,7 +189,8 @@ class ReplayGuardTest {
 
   @Test
   void shardsNoRowsFromBeforeABarrierThatHasMovedKeys() {
-    JobSpec.Builder job = createJob("job").toBuilder().addOrderBarrierEpochs(3).setHistoryEndEpoch(3);
+    JobSpec.Builder job =
+        createJob("job").toBuilder().addOrderBarrierEpochs(3).setHistoryEndEpoch(3);
     checkStoredVnodes(job, SHARDED_SINK);
 
     for (JobSpec.Builder moved :
@@ -200,7 +204,9 @@ class ReplayGuardTest {
           moved,
           SHARDED_SINK.toBuilder()
               .setConnector(
-                  new ConnectorOptions(SHARDED_SINK.getConnector()).withOption("table", "empty").toSpec())
+                  new ConnectorOptions(SHARDED_SINK.getConnector())
+                      .withOption("table", "empty")
+                      .toSpec())
               .build());
     }
   }

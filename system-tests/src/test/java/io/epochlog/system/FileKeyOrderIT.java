@@ -1,15 +1,15 @@
 package io.epochlog.system;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.epochlog.rpc.CommandSender.RetentionWait;
-import io.epochlog.rpc.proto.ChangeJobRequest;
-import java.nio.file.Path;
 import static io.epochlog.system.TestCluster.JOB_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.rpc.CommandSender.RetentionWait;
+import io.epochlog.rpc.proto.ChangeJobRequest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import org.junit.jupiter.api.Test;
@@ -69,7 +69,11 @@ class FileKeyOrderIT {
     Files.delete(first);
     writeFile("2.csv", "id,v\n2,1\n");
     ChangeJobRequest.Builder unscanned = ChangeJobRequest.newBuilder();
-    unscanned.getUpdateJobBuilder().addAddedSplitIds("2.csv").getSettingsBuilder().setJobName(JOB_NAME);
+    unscanned
+        .getUpdateJobBuilder()
+        .addAddedSplitIds("2.csv")
+        .getSettingsBuilder()
+        .setJobName(JOB_NAME);
 
     assertThatThrownBy(() -> cluster.getAdmin().changeJob(unscanned.build(), RetentionWait.NONE))
         .as("the request of release 0.3.0")
@@ -78,7 +82,8 @@ class FileKeyOrderIT {
     assertThat(cluster.tryCommand("job", "update", job.toString()).errors())
         .contains("1.csv no longer exists", "trust_deleted_files: true");
 
-    Files.writeString(job, Files.readString(job).replace("format:", "trust_deleted_files: true, format:"));
+    Files.writeString(
+        job, Files.readString(job).replace("format:", "trust_deleted_files: true, format:"));
     cluster.runCommand("job", "update", job.toString());
     cluster.runCommand("job", "wait", JOB_NAME);
     assertThat(cluster.getJob().getSinks(0).getCommittedRows()).isEqualTo(2);
@@ -97,15 +102,18 @@ class FileKeyOrderIT {
 
     assertThat(
             cluster
-                .tryCommand("sink", "add", JOB_NAME, writeSink("again", TWO_SHARDS), "--from", "latest")
+                .tryCommand(
+                    "sink", "add", JOB_NAME, writeSink("again", TWO_SHARDS), "--from", "latest")
                 .errors())
         .contains("could store keys in two shards");
-    cluster.runCommand("sink", "add", JOB_NAME, writeSink("empty", "[d.db, e.db]"), "--from", "latest");
+    cluster.runCommand(
+        "sink", "add", JOB_NAME, writeSink("empty", "[d.db, e.db]"), "--from", "latest");
   }
 
   private String writeSink(String name, String paths) throws IOException {
     return writeFile(
-        "sink.yaml", "{name: %s, type: sqlite, path: %s, table: events, mode: upsert}".formatted(name, paths));
+        "sink.yaml",
+        "{name: %s, type: sqlite, path: %s, table: events, mode: upsert}".formatted(name, paths));
   }
 
   private String writeJob(int vnodeCount, String paths) throws IOException {

@@ -87,7 +87,7 @@ class KeyOrderCommandsModelIT {
     private final Random random;
     private final boolean usesKafka;
     private final boolean mayShareKeys;
-private final boolean addsInputFirst;
+    private final boolean addsInputFirst;
     private final List<Input> inputs = new ArrayList<>();
     private final List<UpsertSink> sinks = new ArrayList<>();
     private final List<String> history = new ArrayList<>();
@@ -99,7 +99,7 @@ private final boolean addsInputFirst;
       random = new Random(new Random(seed).nextLong());
       usesKafka = seed % 3 == 0;
       mayShareKeys = seed % 5 != 0;
-addsInputFirst = seed % 2 == 0;
+      addsInputFirst = seed % 2 == 0;
     }
 
     void runCommands() throws Exception {
@@ -126,9 +126,10 @@ addsInputFirst = seed % 2 == 0;
           Files.deleteIfExists(directory.resolve(input.name()));
         }
       }
-      boolean sharesKeys = mayShareKeys && random.nextInt(3) > 0;
+      boolean sharesKeys = mayShareKeys && (random.nextInt(3) > 0 || inputs.size() == 1);
       isOrdinary &= !sharesKeys;
-      inputs.add(createInput(sharesKeys ? inputs.getLast().firstKey() : inputs.size() * KEYS_PER_INPUT));
+      inputs.add(
+          createInput(sharesKeys ? inputs.getLast().firstKey() : inputs.size() * KEYS_PER_INPUT));
       if (!tryCommand("job", "update", writeJob())) {
         Files.deleteIfExists(directory.resolve(inputs.removeLast().name()));
       }
@@ -140,9 +141,16 @@ addsInputFirst = seed % 2 == 0;
       boolean startsAtLatest =
           random.nextInt(4) == 0
               || (shardCount > 1 && !sinks.isEmpty() && sinks.getFirst().shardCount() == 1);
-      UpsertSink sink = new UpsertSink("sink" + sinks.size(), shardCount, startsAtLatest ? inputs.size() : 0);
+      UpsertSink sink =
+          new UpsertSink("sink" + sinks.size(), shardCount, startsAtLatest ? inputs.size() : 0);
       Path file = Files.writeString(directory.resolve("sink.yaml"), formatSink(sink));
-      if (tryCommand("sink", "add", jobName, file.toString(), "--from", startsAtLatest ? "latest" : "retained")) {
+      if (tryCommand(
+          "sink",
+          "add",
+          jobName,
+          file.toString(),
+          "--from",
+          startsAtLatest ? "latest" : "retained")) {
         sinks.add(sink);
       }
     }
@@ -166,21 +174,30 @@ addsInputFirst = seed % 2 == 0;
                   () -> cluster.getAdmin().getJobStatus(jobName),
                   status ->
                       status.getSavedRows() == (long) inputs.size() * KEYS_PER_INPUT
-                          && (usesKafka || cluster.getAdmin().findJobRecord(status.getLogId()).orElseThrow().getInputEnded())
+                          && (usesKafka
+                              || cluster
+                                  .getAdmin()
+                                  .findJobRecord(status.getLogId())
+                                  .orElseThrow()
+                                  .getInputEnded())
                           && status.getSinksList().stream()
                               .allMatch(sink -> sink.getBacklogRows() == 0 || isStopped(sink)));
       for (UpsertSink sink : sinks) {
         List<Input> delivered = inputs.subList(sink.firstInputIndex(), inputs.size());
-        boolean hasSharedKeys = delivered.stream().map(Input::firstKey).distinct().count() < delivered.size();
+        boolean hasSharedKeys =
+            delivered.stream().map(Input::firstKey).distinct().count() < delivered.size();
         boolean isStopped =
             job.getSinksList().stream()
                 .anyMatch(status -> status.getName().equals(sink.name()) && isStopped(status));
         stopCount += isStopped ? 1 : 0;
-        assertThat(isStopped).as("%s has stopped: %s, %s", sink, inputs, history).isEqualTo(hasSharedKeys);
+        assertThat(isStopped)
+            .as("%s has stopped: %s, %s", sink, inputs, history)
+            .isEqualTo(hasSharedKeys);
         if (!isStopped && !delivered.isEmpty()) {
           assertThat(queryRows(sink))
               .as("%s: %s", sink, history)
-              .containsExactlyInAnyOrderElementsOf(delivered.stream().flatMap(Input::formatRows).toList());
+              .containsExactlyInAnyOrderElementsOf(
+                  delivered.stream().flatMap(Input::formatRows).toList());
         }
       }
     }
@@ -202,7 +219,8 @@ addsInputFirst = seed % 2 == 0;
       List<String> rows = new ArrayList<>();
       for (String path : listPaths(sink)) {
         if (Files.exists(directory.resolve(path))) {
-          try (Connection connection = DriverManager.getConnection("jdbc:sqlite:" + directory.resolve(path))) {
+          try (Connection connection =
+              DriverManager.getConnection("jdbc:sqlite:" + directory.resolve(path))) {
             rows.addAll(
                 Statements.queryRows(
                     connection,
@@ -233,19 +251,26 @@ addsInputFirst = seed % 2 == 0;
                   usesKafka ? 8 : 3,
                   usesKafka
                       ? "type: kafka, bootstrap_servers: '%s', topic: %s"
-                          .formatted(topics.getLast().getServers(), inputs.stream().map(Input::name).toList())
+                          .formatted(
+                              topics.getLast().getServers(),
+                              inputs.stream().map(Input::name).toList())
                       : "type: file, path: '*.jsonl'",
-                  sinks.stream().map(KeyOrderCommandsModelIT::formatSink).collect(Collectors.joining(", ")));
+                  sinks.stream()
+                      .map(KeyOrderCommandsModelIT::formatSink)
+                      .collect(Collectors.joining(", ")));
       return Files.writeString(directory.resolve("job.yaml"), text).toString();
     }
   }
 
   private static String formatSink(UpsertSink sink) {
-    return "{name: %s, type: sqlite, path: %s, table: events, mode: upsert}".formatted(sink.name(), listPaths(sink));
+    return "{name: %s, type: sqlite, path: %s, table: events, mode: upsert}"
+        .formatted(sink.name(), listPaths(sink));
   }
 
   private static List<String> listPaths(UpsertSink sink) {
-    return IntStream.range(0, sink.shardCount()).mapToObj(index -> sink.name() + "-" + index + ".db").toList();
+    return IntStream.range(0, sink.shardCount())
+        .mapToObj(index -> sink.name() + "-" + index + ".db")
+        .toList();
   }
 
   private static boolean isStopped(SinkStatus sink) {

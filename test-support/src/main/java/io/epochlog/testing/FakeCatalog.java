@@ -1,6 +1,5 @@
 package io.epochlog.testing;
 
-import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
@@ -20,6 +19,7 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;

@@ -1,16 +1,16 @@
 package io.epochlog.testing;
 
-import io.epochlog.client.ownership.RecordingSink;
-import com.google.protobuf.ByteString;
-import io.epochlog.rpc.proto.JobEncryption;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.epochlog.client.connector;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A replayable input, divided into splits. Thread-safe. */
 public interface Source {
@@ -70,7 +70,8 @@ public interface Source {
    *
    * @throws InvalidOptionException with a way to continue
    */
-  default void checkAddedSplits(List<String> previousIds, List<String> addedIds) throws IOException {
+  default void checkAddedSplits(List<String> previousIds, List<String> addedIds)
+      throws IOException {
     Optional<String> conflict =
         isPartitionedByKey()
             ? findSharedKey(Stream.concat(previousIds.stream(), addedIds.stream()).toList())

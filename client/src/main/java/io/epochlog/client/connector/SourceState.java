@@ -1,8 +1,8 @@
 package io.epochlog.client.connector;
 
-import java.util.Set;
 import io.epochlog.core.schema.Schema;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the cluster stores about the source of a present or dropped job.

@@ -1,8 +1,8 @@
 package io.epochlog.client.ownership;
 
-import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobRecord;
 import java.util.List;
 import java.util.Set;

@@ -34,8 +34,8 @@ public record OwnershipContext(
 
   /**
    * Returns a value that changes with the source options or the splits, which only get more. For an
-   * encrypted job it differs from that of release 0.4.0, so that a sink replaces the record in which
-   * that release has stored the wrapped key.
+   * encrypted job it differs from that of release 0.4.0, so that a sink replaces the record in
+   * which that release has stored the wrapped key.
    */
   public static long computeInputDigest(JobSpec job, int splitCount) {
     return Hashing.sha256()

@@ -70,8 +70,11 @@ public record SharingRules(ConnectorRegistry connectors) {
     return job.getSpec().hasVnodeOffsetEpoch() && job.getSplitsCount() > countSplitRanges(job);
   }
 
-  /** Describes two jobs of which {@code rotatingJob} {@linkplain #hasRotatedVnodes rotates vnodes}. */
-  public static String describeRotationConflict(OtherWriter other, JobSpec job, JobSpec rotatingJob) {
+  /**
+   * Describes two jobs of which {@code rotatingJob} {@linkplain #hasRotatedVnodes rotates vnodes}.
+   */
+  public static String describeRotationConflict(
+      OtherWriter other, JobSpec job, JobSpec rotatingJob) {
     return ("job %s would send keys to other shards of %s than job %s, because job %s has had a keyed"
             + " sink of one shard, and so gives a key another vnode in each split that was added after"
             + " its submission. Keep all rows in one shard, or load the input again into new tables."
@@ -119,7 +122,8 @@ public record SharingRules(ConnectorRegistry connectors) {
   /** See {@link SourceFactory#describeBackfillOptions}. */
   public Optional<String> describeBackfillOptions(OtherWriter other, JobSpec job) {
     return findComparableState(other, job)
-        .flatMap(state -> getSourceFactory(job).describeBackfillOptions(state, getSourceOptions(job)));
+        .flatMap(
+            state -> getSourceFactory(job).describeBackfillOptions(state, getSourceOptions(job)));
   }
 
   /** Returns the source of {@code other}, if {@code job} has a source of the same type. */
@@ -172,7 +176,8 @@ public record SharingRules(ConnectorRegistry connectors) {
     if (hasRotatedVnodes(other.job())) {
       return Optional.of(describeRotationConflict(other, job, otherSpec));
     }
-    if (otherRangeCount > 0 && (otherRangeCount != rangeCount
+    if (otherRangeCount > 0
+        && (otherRangeCount != rangeCount
             || otherSpec.getVnodeCount() != job.getVnodeCount()
             || other.shardCount() != sink.getShardCount())) {
       return Optional.of(

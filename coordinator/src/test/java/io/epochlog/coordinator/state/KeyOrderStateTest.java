@@ -1,9 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.epochlog.rpc.proto.SinkStart;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
@@ -13,10 +9,14 @@ import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.KeyOrderChecks.Check;
 import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.SourceSpec;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The job was submitted under release 0.3.0, and its first sink appends. */
 class KeyOrderStateTest extends StateMachineFixture {
@@ -111,7 +111,8 @@ class KeyOrderStateTest extends StateMachineFixture {
 
   @ParameterizedTest
   @CsvSource({"V0_4, false", "V0_5, true"})
-  void passesTheAcceptedOrderToAReplacementWithoutTheSinksProgress(FeatureLevel level, boolean isPassed) {
+  void passesTheAcceptedOrderToAReplacementWithoutTheSinksProgress(
+      FeatureLevel level, boolean isPassed) {
     raiseFeatureLevel(level);
     NewSink.Builder successor = createSink(UUID.randomUUID().toString());
     addKeyedSink();
@@ -131,7 +132,9 @@ class KeyOrderStateTest extends StateMachineFixture {
         .setDiscardRetained(true);
     applyCommand(command);
 
-    assertThat(Objects.requireNonNull(getLog().findSink(successor.getSinkId())).getAcceptedOrderEpoch())
+    assertThat(
+            Objects.requireNonNull(getLog().findSink(successor.getSinkId()))
+                .getAcceptedOrderEpoch())
         .isEqualTo(isPassed ? epoch : 0);
   }
 

@@ -68,7 +68,8 @@ public final class JobFileParser {
     }
     section.runConnector(() -> SourceEntry.checkKeyOrder(spec, source, splitIds.size(), sinks));
     int rangeCount = Math.clamp(splitIds.size(), 1, spec.getVnodeCount());
-    section.runConnector(new SplitCheck(connectors, spec, rangeCount, splitIds, sinks)::checkSplitCount);
+    section.runConnector(
+        new SplitCheck(connectors, spec, rangeCount, splitIds, sinks)::checkSplitCount);
     section.runConnector(
         () -> SourceEntry.checkPlacementSupport(connectors, spec, source, splitIds.size(), sinks));
     section.runConnector(source::checkInput);
@@ -90,7 +91,12 @@ public final class JobFileParser {
       try {
         Source source = JobSources.createSource(connectors, job.getSpec(), List.of(sink.spec()));
         SourceEntry.checkKeyOrder(job.getSpec(), source, job.record().getSplitsCount(), sinks);
-        new SplitCheck(connectors, job.getSpec(), job.countRanges(), job.getSourceState().getSplitIds(), sinks)
+        new SplitCheck(
+                connectors,
+                job.getSpec(),
+                job.countRanges(),
+                job.getSourceState().getSplitIds(),
+                sinks)
             .checkSplitCount();
         SourceEntry.checkPlacementSupport(
             connectors, job.getSpec(), source, job.record().getSplitsCount(), sinks);

@@ -84,8 +84,9 @@ public final class JobUpdateParser {
         compareSchema(source.parseSchema(root));
       }
       SourceState state =
-          stored.getSourceState(declaresSchema ? job.getSchema() : stored.getSpec().getSchema())
- .withRequirements(stored.collectRequirements(connectors, stored.getSinks()));
+          stored
+              .getSourceState(declaresSchema ? job.getSchema() : stored.getSpec().getSchema())
+              .withRequirements(stored.collectRequirements(connectors, stored.getSinks()));
       SourceUpdate resolved =
           section.callConnector(() -> source.factory().resolveUpdate(state, section.getOptions()));
       if (!declaresSchema) {
@@ -356,7 +357,8 @@ public final class JobUpdateParser {
     }
     if (gainsRequirement) {
       section.runConnector(
-          () -> SourceEntry.checkPlacementSupport(connectors, spec, source, splitIds.size(), sinks));
+          () ->
+              SourceEntry.checkPlacementSupport(connectors, spec, source, splitIds.size(), sinks));
       section.runConnector(source::checkInput);
     }
     if (update.hasSource() || addsSplits) {
@@ -365,8 +367,8 @@ public final class JobUpdateParser {
   }
 
   /**
-   * The first check of key order starts the vnode offsets. In an update that adds splits, that takes
-   * an order barrier, which would hide the keys that they share with the saved rows.
+   * The first check of key order starts the vnode offsets. In an update that adds splits, that
+   * takes an order barrier, which would hide the keys that they share with the saved rows.
    */
   private void checkSinksKeepTheirCheck(List<SinkEntry> sinks) {
     for (SinkEntry sink : sinks) {

@@ -11,12 +11,10 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.common.YamlValue;
-import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobSpecOrBuilder;
 import io.epochlog.rpc.proto.SourceSpec;
-import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 

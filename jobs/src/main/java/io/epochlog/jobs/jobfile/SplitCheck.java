@@ -1,13 +1,12 @@
 package io.epochlog.jobs.jobfile;
 
-import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
-import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobSpec;
@@ -25,14 +24,19 @@ import java.util.stream.IntStream;
  * @param rangeCount the number of vnode ranges that the splits share
  */
 record SplitCheck(
-    ConnectorRegistry connectors, JobSpec job, int rangeCount, List<String> splitIds, List<SinkEntry> sinks) {
+    ConnectorRegistry connectors,
+    JobSpec job,
+    int rangeCount,
+    List<String> splitIds,
+    List<SinkEntry> sinks) {
   private static final String OPTION = "partitioned_by_key";
 
   /** Checks the splits of a job with a sink that identifies a split by its vnodes. */
   void checkSplitCount() throws IOException {
     boolean hasSinkCheck = connectors.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
     int maxSplitCount = hasSinkCheck ? countDistinguishableSplits() : 1;
-    if (splitIds.size() <= maxSplitCount || sinks.stream().noneMatch(sink -> checksKeyOrder(job, sink.spec()))) {
+    if (splitIds.size() <= maxSplitCount
+        || sinks.stream().noneMatch(sink -> checksKeyOrder(job, sink.spec()))) {
       return;
     }
 
@@ -72,6 +76,4 @@ record SplitCheck(
         .min()
         .orElseThrow();
   }
-
-
 }

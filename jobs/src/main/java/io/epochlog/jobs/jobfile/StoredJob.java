@@ -1,9 +1,5 @@
 package io.epochlog.jobs.jobfile;
 
-import io.epochlog.client.ownership.SharingRules;
-import java.util.TreeSet;
-import io.epochlog.rpc.proto.UnprovenRequirement;
-import java.util.stream.Stream;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.epochlog.client.assignment.JobSources;
@@ -14,6 +10,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
+import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.common.ErrorMessages;
@@ -26,13 +23,16 @@ import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.SchemaMessage;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
+import io.epochlog.rpc.proto.UnprovenRequirement;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A present or dropped job, from its detailed record in the coordinator's catalog. */
 public record StoredJob(JobRecord record) {
@@ -112,13 +112,17 @@ public record StoredJob(JobRecord record) {
         });
   }
 
-  /** Returns whether {@code sinks} could not detect a key that the saved rows have in two splits. */
-  private boolean mayHideSharedKey(Source source, Set<InputRequirement> gained, List<SinkSpec> sinks) {
+  /**
+   * Returns whether {@code sinks} could not detect a key that the saved rows have in two splits.
+   */
+  private boolean mayHideSharedKey(
+      Source source, Set<InputRequirement> gained, List<SinkSpec> sinks) {
     if (gained.contains(InputRequirement.FIXED_SPLIT_PER_KEY) && source.isPartitionedByKey()) {
       return true;
     }
     // Before the vnode offsets, an added split has the vnodes of an earlier one.
-    boolean hasAlwaysHadOffsets = getSpec().hasVnodeOffsetEpoch() && getSpec().getVnodeOffsetEpoch() == 0;
+    boolean hasAlwaysHadOffsets =
+        getSpec().hasVnodeOffsetEpoch() && getSpec().getVnodeOffsetEpoch() == 0;
     return gained.contains(InputRequirement.KEY_ORDER)
         && sinks.stream().anyMatch(sink -> SplitCheck.checksKeyOrder(getSpec(), sink))
         && record.getSplitsCount() > countRanges()
@@ -155,8 +159,7 @@ public record StoredJob(JobRecord record) {
         collectRequirements(connectors, sinks), collectRequirements(connectors, getSinks()));
   }
 
-  Set<InputRequirement> collectRequirements(
-      ConnectorRegistry connectors, List<SinkSpec> sinks) {
+  Set<InputRequirement> collectRequirements(ConnectorRegistry connectors, List<SinkSpec> sinks) {
     return JobSources.collectRequirements(connectors, getSpec(), sinks);
   }
 

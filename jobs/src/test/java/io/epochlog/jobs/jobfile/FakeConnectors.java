@@ -1,6 +1,5 @@
 package io.epochlog.jobs.jobfile;
 
-import java.util.Set;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
@@ -13,6 +12,7 @@ import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.core.schema.Schema;
 import java.util.List;
+import java.util.Set;
 
 /** The source type {@code list}, whose splits are an option, and the sink type {@code table}. */
 public final class FakeConnectors {

@@ -34,7 +34,8 @@ class JobUpdateParserTest {
 
   private ConnectorRegistry connectors =
       new ConnectorRegistry(
-          List.of(new PartitionedSourceFactory()), List.of(FakeConnectors.REGISTRY.getSinkFactory("table")));
+          List.of(new PartitionedSourceFactory()),
+          List.of(FakeConnectors.REGISTRY.getSinkFactory("table")));
   private int updatedInputCheckCount;
 
   @TempDir Path directory;
@@ -45,14 +46,16 @@ class JobUpdateParserTest {
     StoredJob job = submitJob(3, 3, "upsert");
     updateJob(job, 15, "upsert");
 
-    assertThatThrownBy(() -> updateJob(job, 16, "upsert")).hasMessageContaining("at most 15 splits");
+    assertThatThrownBy(() -> updateJob(job, 16, "upsert"))
+        .hasMessageContaining("at most 15 splits");
   }
 
   @Test
   void countsTheSplitsThatAWorkerHasDiscovered() throws IOException {
     StoredJob job = submitJob(8, 24, "upsert");
 
-    assertThatThrownBy(() -> updateJob(job, 24, "upsert")).hasMessageContaining("at most 16 splits");
+    assertThatThrownBy(() -> updateJob(job, 24, "upsert"))
+        .hasMessageContaining("at most 16 splits");
   }
 
   @Test
@@ -67,7 +70,8 @@ class JobUpdateParserTest {
     StoredJob job = submitJob(2, 2, "append");
     updateJob(job, 2, "upsert");
 
-    assertThatThrownBy(() -> updateJob(job, 3, "upsert")).hasMessageContaining("change the sink first");
+    assertThatThrownBy(() -> updateJob(job, 3, "upsert"))
+        .hasMessageContaining("change the sink first");
   }
 
   @Test
@@ -81,19 +85,26 @@ class JobUpdateParserTest {
     assertThatThrownBy(() -> submitJob(2, 2, "upsert")).hasMessageContaining("finalize-upgrade");
   }
 
-  private StoredJob submitJob(int partitionCount, int discoveredCount, String mode) throws IOException {
-    SubmitJobRequest request = new JobFileParser(connectors).parseJobFile(writeJob(partitionCount, mode));
+  private StoredJob submitJob(int partitionCount, int discoveredCount, String mode)
+      throws IOException {
+    SubmitJobRequest request =
+        new JobFileParser(connectors).parseJobFile(writeJob(partitionCount, mode));
     JobRecord.Builder job = JobRecord.newBuilder().setSpec(request.getJob());
     job.addTargetsBuilder().setSpec(request.getSinks(0).getSpec());
     for (int index = 0; index < discoveredCount; index++) {
-      VnodeRange range = new VnodeRange(0, VNODE_COUNT).getPart(index % partitionCount, partitionCount);
-      job.addSplitsBuilder().setSplitId(Integer.toString(index)).setVnodes(VnodeRanges.toMessage(range));
+      VnodeRange range =
+          new VnodeRange(0, VNODE_COUNT).getPart(index % partitionCount, partitionCount);
+      job.addSplitsBuilder()
+          .setSplitId(Integer.toString(index))
+          .setVnodes(VnodeRanges.toMessage(range));
     }
     return new StoredJob(job.build());
   }
 
   private void updateJob(StoredJob job, int partitionCount, String mode) throws IOException {
-    var _ = JobUpdateParser.parseUpdate(connectors, YamlValue.readFile(writeJob(partitionCount, mode)), job);
+    var _ =
+        JobUpdateParser.parseUpdate(
+            connectors, YamlValue.readFile(writeJob(partitionCount, mode)), job);
   }
 
   private Path writeJob(int partitionCount, String mode) throws IOException {
@@ -122,12 +133,19 @@ class JobUpdateParserTest {
     public SourceUpdate resolveUpdate(SourceState current, ConnectorOptions requested) {
       return requested.findChangedKeys(current.options()).isEmpty()
           ? new SourceUpdate(requested)
-          : new SourceUpdate(requested, listSplitIds(requested), /* orderBarrier= */ false, /* dependsOnOffsets= */ true);
+          : new SourceUpdate(
+              requested,
+              listSplitIds(requested),
+              /* orderBarrier= */ false,
+              /* dependsOnOffsets= */ true);
     }
 
     @Override
     public Source createSource(
-        ConnectorOptions options, Schema schema, int vnodeCount, Set<InputRequirement> requirements) {
+        ConnectorOptions options,
+        Schema schema,
+        int vnodeCount,
+        Set<InputRequirement> requirements) {
       return createSource(options, schema, vnodeCount);
     }
 
@@ -153,7 +171,9 @@ class JobUpdateParserTest {
     }
 
     private static List<String> listSplitIds(ConnectorOptions options) {
-      return IntStream.range(0, (int) options.getLong("partitions", 1)).mapToObj(Integer::toString).toList();
+      return IntStream.range(0, (int) options.getLong("partitions", 1))
+          .mapToObj(Integer::toString)
+          .toList();
     }
   }
 }

@@ -74,7 +74,8 @@ class BackfillIT {
   void refusesOlderRecordsForColumnsThatKeepTheLastValue() throws Exception {
     startJob();
     String range = "start_offsets: [0], end_offsets: [2]";
-    String latest = formatSink("latest", "latest", "mode: upsert, query: 'SELECT id, note FROM log'");
+    String latest =
+        formatSink("latest", "latest", "mode: upsert, query: 'SELECT id, note FROM log'");
     String totals = formatSink("totals", "totals", "mode: increment, query: 'SELECT * FROM log'");
     addSink(latest);
     addSink(totals);

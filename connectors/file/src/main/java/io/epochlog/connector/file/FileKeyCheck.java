@@ -1,11 +1,9 @@
 package io.epochlog.connector.file;
 
-import java.util.Optional;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
-import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
@@ -26,12 +24,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
- * Reads files, and finds a key that is in two of them. The keys' 128-bit digests are
- * partitioned into temporary files, so that the heap holds one partition at a time.
+ * Reads files, and finds a key that is in two of them. The keys' 128-bit digests are partitioned
+ * into temporary files, so that the heap holds one partition at a time.
  */
 final class FileKeyCheck {
   private static final int PARTITION_COUNT = 512;
@@ -51,7 +50,8 @@ final class FileKeyCheck {
   }
 
   /** Names two of {@code files}, which are splits of {@code source}, that have a common key. */
-  static Optional<String> findSharedKey(Source source, Schema schema, List<String> files) throws IOException {
+  static Optional<String> findSharedKey(Source source, Schema schema, List<String> files)
+      throws IOException {
     if (files.size() < 2) {
       return Optional.empty();
     }

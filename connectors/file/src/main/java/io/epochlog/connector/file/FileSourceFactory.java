@@ -1,10 +1,8 @@
 package io.epochlog.connector.file;
 
-import io.epochlog.client.connector.InvalidOptionException;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
@@ -15,11 +13,13 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Creates sources of type {@code file}. */
 public final class FileSourceFactory implements SourceFactory {
@@ -127,7 +127,9 @@ public final class FileSourceFactory implements SourceFactory {
     public Optional<String> findSharedKey(List<String> splitIds) throws IOException {
       Map<Boolean, List<String>> idsByExistence =
           splitIds.stream()
-              .collect(Collectors.partitioningBy(id -> Files.exists(options.baseDirectory().resolve(id))));
+              .collect(
+                  Collectors.partitioningBy(
+                      id -> Files.exists(options.baseDirectory().resolve(id))));
       List<String> deletedIds = idsByExistence.getOrDefault(false, List.of());
       if (!deletedIds.isEmpty() && !options.trustsDeletedFiles()) {
         return Optional.of(

@@ -1,6 +1,5 @@
 package io.epochlog.connector.sql;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochlog.client.connector.Sink;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reads a sink's tables for the command line. It fails at the first shard that it cannot read. */
 record TargetInspector(SqlSinkOptions options, ShardReader reader) {

@@ -1,10 +1,9 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.client.connector.SourceState;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-
-import io.epochlog.client.connector.SourceState;
 
 /**
  * Compares the offsets of one topic that a job reads with those that another job has written into
@@ -22,7 +21,8 @@ record InputOverlap(SourceState other, KafkaOptions previous, KafkaOptions next)
     for (int partition : partitions) {
       long start =
           Math.max(firstOffsets.get(partition), next.state().getStartPosition(partition).offset());
-      if (start < Math.min(getWrittenEnd(positions, partition), next.state().getEndOffset(partition))) {
+      if (start
+          < Math.min(getWrittenEnd(positions, partition), next.state().getEndOffset(partition))) {
         return Optional.of(describeOffset(partition, start));
       }
     }

@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Locale;
-import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
  * The options of one topic of a Kafka source; see docs/connectors/kafka.md.

@@ -1,17 +1,17 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.connector.kafka.source.keyorder.TopicKeys;
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.CheckpointReadingSource;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.SourceMonitor;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.connector.kafka.source.keyorder.TopicKeys;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,13 +1,9 @@
 package io.epochlog.connector.kafka.source;
 
-import java.util.stream.Collectors;
-import java.util.function.Function;
-import java.util.function.BiFunction;
-import java.util.Collections;
-import com.google.common.collect.Streams;
 import com.google.common.base.Splitter;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -23,6 +19,7 @@ import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +27,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
@@ -80,7 +79,8 @@ public final class KafkaSourceFactory implements SourceFactory {
           checkOffsets(options, "end", parsed.state().endOffsets(), partitionCount);
           List<Long> startOffsets =
               parsed.state().startOffsets().isEmpty()
-                  ? admin.fetchStartOffsets(partitionCount) : parsed.state().startOffsets();
+                  ? admin.fetchStartOffsets(partitionCount)
+                  : parsed.state().startOffsets();
           checkRange(parsed, startOffsets);
           ConnectorOptions resolved =
               options
@@ -206,14 +206,16 @@ public final class KafkaSourceFactory implements SourceFactory {
     if (overlaps.isEmpty()) {
       return Optional.empty();
     }
-    String ends = formatOffsets(TopicState.END_OFFSETS, overlaps, InputOverlap::getBackfillEndOffsets);
+    String ends =
+        formatOffsets(TopicState.END_OFFSETS, overlaps, InputOverlap::getBackfillEndOffsets);
     // Each submission resolves start: latest again, to offsets after those of the other job.
     return Optional.of(
         overlaps.getFirst().next().startsAtLatest()
             ? "%s, and %s in place of start"
                 .formatted(
                     ends,
-                    formatOffsets(TopicState.START_OFFSETS, overlaps, InputOverlap::getJobStartOffsets))
+                    formatOffsets(
+                        TopicState.START_OFFSETS, overlaps, InputOverlap::getJobStartOffsets))
             : ends);
   }
 
@@ -267,7 +269,8 @@ public final class KafkaSourceFactory implements SourceFactory {
                   KafkaOptions.parse(topics.selectOptions(options, topic)));
             })
         .filter(
-            overlap -> overlap.previous().state().topicId().equals(overlap.next().state().topicId()))
+            overlap ->
+                overlap.previous().state().topicId().equals(overlap.next().state().topicId()))
         .toList();
   }
 

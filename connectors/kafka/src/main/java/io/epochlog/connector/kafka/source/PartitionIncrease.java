@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import java.util.List;
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -13,6 +12,7 @@ import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -145,8 +145,10 @@ final class PartitionIncrease {
       return false;
     }
     List<Long> ends =
-        TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(stored.getPartitionCount()));
-    return TopicScan.countOffsets(stored.state().getPositions(current.splits(), ends.size()), ends) > 0;
+        TopicAdmin.runQuery(
+            options, admin -> admin.fetchHighWatermarks(stored.getPartitionCount()));
+    return TopicScan.countOffsets(stored.state().getPositions(current.splits(), ends.size()), ends)
+        > 0;
   }
 
   private long getMeasuredEndSum() {

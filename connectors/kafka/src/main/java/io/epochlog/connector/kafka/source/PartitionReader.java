@@ -232,7 +232,8 @@ final class PartitionReader {
             && !skipped.ranges().isEmpty()
             && !skipped.containsRecord(partition, rejectedOffset)
             && tieRetryCount++ < MAX_TIE_RETRY_COUNT;
-    if (!winsTie && (result == PlacementCheck.Result.REJECTED || result == PlacementCheck.Result.TIED)) {
+    if (!winsTie
+        && (result == PlacementCheck.Result.REJECTED || result == PlacementCheck.Result.TIED)) {
       stopAtMisplacement();
     }
     return result != PlacementCheck.Result.PENDING;

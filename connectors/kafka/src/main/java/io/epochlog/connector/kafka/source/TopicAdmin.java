@@ -1,16 +1,16 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.client.connector.InvalidOptionException;
-import java.time.Instant;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -243,7 +243,9 @@ public final class TopicAdmin implements AutoCloseable {
         .toList();
   }
 
-  /** Resolves the option {@code start}. A partition without a record that late starts at its end. */
+  /**
+   * Resolves the option {@code start}. A partition without a record that late starts at its end.
+   */
   List<Long> fetchStartOffsets(int partitionCount) {
     long startMillis = options.startMillis();
     if (startMillis < 0) {
@@ -254,8 +256,7 @@ public final class TopicAdmin implements AutoCloseable {
     boolean isFuture = startMillis > System.currentTimeMillis();
     // The end is read first, so that a record that arrives between the requests is not passed.
     List<Long> offsets = new ArrayList<>(fetchHighWatermarks(partitionCount));
-    fetchOffsetsAtTimes(
-            Maps.toMap(IntStream.range(0, partitionCount).iterator(), _ -> startMillis))
+    fetchOffsetsAtTimes(Maps.toMap(IntStream.range(0, partitionCount).iterator(), _ -> startMillis))
         .forEach(
             (partition, found) -> {
               if (found.offset() >= 0) {

@@ -107,7 +107,7 @@ record TopicSet(List<String> names) {
         job.schema(),
         job.drained(),
         selectSplits(job.startSplits(), topic),
- job.requirements());
+        job.requirements());
   }
 
   /** Returns the splits of {@code topic}, named by partition. */

@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.core.feature.FeatureLevel;
-import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import com.google.common.base.Suppliers;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -22,6 +20,8 @@ import io.epochlog.connector.kafka.source.keyorder.CheckpointedClaims;
 import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementMatcher;
+import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
@@ -98,7 +98,8 @@ final class TopicSource {
 
   /** Only under the placement check does each partition increase have an order barrier. */
   boolean mayHaveMovedKeys(List<Split> splits) {
-    boolean hasGrown = !options.hasSubmittedPartitions() || splits.size() > options.getPartitionCount();
+    boolean hasGrown =
+        !options.hasSubmittedPartitions() || splits.size() > options.getPartitionCount();
     return !options.format().hasKeyColumnFrom(schema, "$partition")
         && ((hasGrown && !guard.enforcesPlacement())
             || PlacementClaim.intersectRules(options, splits).isEmpty());
@@ -147,9 +148,7 @@ final class TopicSource {
                         new PartitionBackups(
                             options, Integer.parseInt(split.id()), backupWriter, letterFactory)),
                     laterEvents,
-                    options.canMoveKeys(schema)
-                        ? createPlacementCheck(split, matcher)
-                        : null,
+                    options.canMoveKeys(schema) ? createPlacementCheck(split, matcher) : null,
                     recordKeys))
         .toList();
   }
@@ -164,7 +163,8 @@ final class TopicSource {
             && (claim.rules().equals(PlacementRules.ALL)
                 ? !claim.isPartial()
                 : claim.rules().partitionerMask() != 0);
-    return new PlacementCheck(claim, matcher, claims, guard.enforcesPlacement() || continuesFormerCheck);
+    return new PlacementCheck(
+        claim, matcher, claims, guard.enforcesPlacement() || continuesFormerCheck);
   }
 
   /**

@@ -159,11 +159,15 @@ class KafkaSourceTest extends SourceContract {
     KafkaProducer<String, String> producer = topic.createProducer();
     producer.beginTransaction();
     for (int partition = 0; partition < 2; partition++) {
-      producer.send(new ProducerRecord<>(topic.getName(), partition, millis - 1, null, formatRow(0))).get();
+      producer
+          .send(new ProducerRecord<>(topic.getName(), partition, millis - 1, null, formatRow(0)))
+          .get();
     }
-    topic.sendRecords(List.of(new ProducerRecord<>(topic.getName(), 0, millis, null, formatRow(1))));
+    topic.sendRecords(
+        List.of(new ProducerRecord<>(topic.getName(), 0, millis, null, formatRow(1))));
 
-    Source source = setup.setOption("start", Instant.ofEpochMilli(millis).toString()).createSource(SCHEMA);
+    Source source =
+        setup.setOption("start", Instant.ofEpochMilli(millis).toString()).createSource(SCHEMA);
     producer.commitTransaction();
     topic.sendValues(1, List.of(formatRow(2)));
 
@@ -172,7 +176,8 @@ class KafkaSourceTest extends SourceContract {
 
   @Test
   void refusesAStartTimeInTheFuture() throws Exception {
-    SourceSetup setup = createTopic(1).setOption("start", Instant.now().plusSeconds(3600).toString());
+    SourceSetup setup =
+        createTopic(1).setOption("start", Instant.now().plusSeconds(3600).toString());
 
     assertThatThrownBy(setup::resolveOptions).hasMessageContaining("is in the future");
   }

@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-
-import io.epochlog.core.feature.FeatureLevel;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.FIXED_SPLIT_PER_KEY;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
@@ -17,6 +15,7 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.HistoryEnd;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -137,14 +136,15 @@ class KeyPlacementTest {
   /** With one valid partition, the proposals are tied, and only job skip decides. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void jobSkipDropsAFirstRecordThatAnotherPartitionerHasPlaced(int validPartitionCount) throws Exception {
+  void jobSkipDropsAFirstRecordThatAnotherPartitionerHasPlaced(int validPartitionCount)
+      throws Exception {
     setup.setOption("key_order_check", "source");
     SourceJob job = submitJob(KEY_ORDER);
     long strayId =
         LongStream.range(0, KEY_COUNT)
             .filter(id -> placeByCrc32(id) == 0 && placeByMurmur2(id) != 0 && id % 4 != 0)
- .filter(id -> !isPlacedByFnv1a(id, 0))
- .findFirst()
+            .filter(id -> !isPlacedByFnv1a(id, 0))
+            .findFirst()
             .orElseThrow();
     sendRow(0, strayId, 1);
     for (int partition = 1; partition <= validPartitionCount; partition++) {

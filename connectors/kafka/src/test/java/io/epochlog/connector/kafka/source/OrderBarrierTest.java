@@ -285,7 +285,9 @@ class OrderBarrierTest {
       job.resumeJob().pollToEnd();
       topic.addPartitions(3);
 
-      assertThat(job.updateJob(setup.setOption("end_offsets").setOption("partitions", "3")).orderBarrier())
+      assertThat(
+              job.updateJob(setup.setOption("end_offsets").setOption("partitions", "3"))
+                  .orderBarrier())
           .isEqualTo(expectsBarrier);
     }
   }

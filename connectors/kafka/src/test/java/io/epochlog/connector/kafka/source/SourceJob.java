@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
-import io.epochlog.core.feature.FeatureLevel;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -12,6 +10,8 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -117,7 +117,8 @@ final class SourceJob implements AutoCloseable {
 
   SourceState getState(boolean active, boolean drained) {
     close();
-    return new SourceState(stored, createSplits(offsets), active, SCHEMA, drained).withRequirements(requirements);
+    return new SourceState(stored, createSplits(offsets), active, SCHEMA, drained)
+        .withRequirements(requirements);
   }
 
   SourceUpdate updateJob(SourceSetup setup) throws IOException {

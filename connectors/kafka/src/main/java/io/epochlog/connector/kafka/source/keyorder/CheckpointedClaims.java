@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import java.util.LinkedHashSet;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +24,10 @@ public final class CheckpointedClaims {
    * @param majorityRules if there is no common rule, rules that over half of those proposals share
    */
   record Summary(
-      PlacementRules savedRules, PlacementRules commonRules, PlacementRules majorityRules, Set<Long> proposalIds) {}
+      PlacementRules savedRules,
+      PlacementRules commonRules,
+      PlacementRules majorityRules,
+      Set<Long> proposalIds) {}
 
   private final KafkaOptions options;
   private CheckpointReader checkpoints = CompletableFuture::new;
@@ -62,10 +65,12 @@ public final class CheckpointedClaims {
         common = common.intersectWith(claim.proposedRules());
       }
     }
-    return new Summary(saved, common, common.isEmpty() ? findMajorityRules(saved, claims) : common, proposalIds);
+    return new Summary(
+        saved, common, common.isEmpty() ? findMajorityRules(saved, claims) : common, proposalIds);
   }
 
-  private static PlacementRules findMajorityRules(PlacementRules saved, List<PlacementClaim> claims) {
+  private static PlacementRules findMajorityRules(
+      PlacementRules saved, List<PlacementClaim> claims) {
     List<PlacementRules> proposals =
         claims.stream()
             .filter(PlacementClaim::hasProposal)

@@ -74,7 +74,8 @@ public final class TopicKeys {
         .filter(other -> !other.topic().equals(name))
         .filter(
             other ->
-                LongStream.of(hashes).anyMatch(hash -> Arrays.binarySearch(other.hashes(), hash) >= 0))
+                LongStream.of(hashes)
+                    .anyMatch(hash -> Arrays.binarySearch(other.hashes(), hash) >= 0))
         .findFirst()
         .map(other -> "topics %s and %s have a common key".formatted(other.topic(), name));
   }

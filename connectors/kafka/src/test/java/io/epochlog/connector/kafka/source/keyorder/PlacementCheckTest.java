@@ -180,7 +180,8 @@ class PlacementCheckTest {
             .as("seed %d", seed)
             .isEqualTo(partition);
       }
-      rejectionCount += result == PlacementCheck.Result.REJECTED || result == PlacementCheck.Result.TIED ? 1 : 0;
+      rejectionCount +=
+          result == PlacementCheck.Result.REJECTED || result == PlacementCheck.Result.TIED ? 1 : 0;
     }
 
     private void restartReaders() {
