@@ -2,6 +2,9 @@ package io.epochlog.jobs;
 
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.jobfile.StoredJob;
 import io.epochlog.rpc.CommandSender.RetentionWait;
@@ -10,9 +13,13 @@ import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Checks a change against one version of the job catalog, and applies it only to that version. */
 public final class CatalogTransaction {
+  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
+
   private final AdminClient admin;
   private final GetJobCatalogResponse catalog;
 
@@ -64,5 +71,12 @@ public final class CatalogTransaction {
         .setExpectedVersion(catalog.getVersion())
         .setCheckedCommandCount(catalog.getCommandCount());
     admin.changeJob(change.build(), wait);
+    if (change.getAdoption().getSerializedSize() > 0
+        && !FeatureLevel.fromNumber(catalog.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)) {
+      NOTICES.info(
+          "Feature level 0.3 cannot store {} or {}. If the sink stops after 'epochlog cluster finalize-upgrade', pass the option to 'epochlog sink adopt'.",
+          SharingRules.REPLAY_OPTION,
+          SharingRules.ROWS_MOVED_OPTION);
+    }
   }
 }

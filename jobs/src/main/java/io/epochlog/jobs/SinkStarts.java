@@ -1,5 +1,6 @@
 package io.epochlog.jobs;
 
+import com.google.common.collect.Streams;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.admin.EpochPoints;
 import io.epochlog.core.feature.FeatureLevel;
@@ -13,6 +14,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
@@ -60,10 +62,9 @@ public record SinkStarts(
     }
     JobStatus job = inspector.getJobStatus(jobName);
     List<CheckpointRecord> history = inspector.getHistory(jobName, 0);
-    List<CheckpointRecord> earlier =
-        history.stream().takeWhile(record -> getTime(record).isBefore(time)).toList();
-    if (!earlier.isEmpty()) {
-      return earlier.getLast().getEpoch() + 1;
+    Optional<CheckpointRecord> lastEarlier = findLastCheckpointBefore(history, time);
+    if (lastEarlier.isPresent()) {
+      return lastEarlier.get().getEpoch() + 1;
     }
     long rowCount =
         history.stream()
@@ -76,6 +77,15 @@ public record SinkStarts(
               .formatted(getTime(history.getFirst())));
     }
     return 1;
+  }
+
+  /** A checkpoint without a recorded time is only known to precede the next one that has one. */
+  static Optional<CheckpointRecord> findLastCheckpointBefore(
+      List<CheckpointRecord> history, Instant time) {
+    return Streams.findLast(
+        history.stream()
+            .filter(CheckpointRecord::hasCompletedAtMs)
+            .takeWhile(record -> getTime(record).isBefore(time)));
   }
 
   private static Instant getTime(CheckpointRecord record) {

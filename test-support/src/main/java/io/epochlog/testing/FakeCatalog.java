@@ -150,6 +150,15 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     /** Is {@code sink adopt --allow-replay}. */
     public void allowReplay() {
       adoption.setReplayPermitCount(adoption.getReplayPermitCount() + 1);
+      recordExemptInput();
+    }
+
+    /** Is what {@code cluster finalize-upgrade} does to the present sink. */
+    public void recordExemptInput() {
+      getTarget()
+          .getExemptInputBuilder()
+          .setSource(record.getSpec().getSource())
+          .setSplitCount(record.getSplitsCount());
     }
 
     /** Is {@code sink adopt --rows-moved}. */

@@ -78,6 +78,36 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
   }
 
   @Test
+  void checksInputThatIsAddedBeforeAPermitIsApplied() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a", "c"), 1, 1);
+    FakeJob second = submitJob(catalog, "a");
+    second.allowReplay();
+    second.addSplit("c");
+
+    assertStops(second).contains("would replay split c");
+    second.allowReplay();
+    commitRow(second, 2, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void checksInputThatAnUnrecordedSinkGainsAfterTheUpgrade() throws Exception {
+    catalog.setRecording(false);
+    FakeJob upgraded = submitJob(catalog, "a");
+    commitRow(upgraded, 1, 1);
+    catalog.setRecording(true);
+    upgraded.recordExemptInput();
+    FakeJob other = submitJob(new FakeCatalog(), "b");
+    other.allowReplay();
+    commitRow(other, 2, 1);
+
+    upgraded.addSplit("b");
+
+    assertStops(upgraded).contains("would replay split b");
+  }
+
+  @Test
   void admitsOneOfConcurrentClustersWithTheSameInput() throws Exception {
     List<Callable<String>> loads = new ArrayList<>();
     for (int index = 0; index < 6; index++) {

@@ -8,7 +8,7 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LongSummaryStatistics;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -72,7 +72,12 @@ public final class EpochPoints {
                     vnode ->
                         getReleasedEpoch(current, vnode) < firstReadEpoch
                             || getReleasedSequence(current, vnode) == 0)
-            || hasRowCount(inspector, job, firstReadEpoch, lastReadEpoch, indexedRowCount.get());
+            || hasRowCount(
+                inspector.getHistory(job.getName(), 0),
+                job,
+                firstReadEpoch,
+                lastReadEpoch,
+                indexedRowCount.get());
     return current.getLogId().equals(job.getLogId())
             && hasAllIndexes
             && IntStream.range(0, vnodes.end())
@@ -83,14 +88,25 @@ public final class EpochPoints {
   }
 
   /** Returns whether the history has the inclusive range of epochs, with {@code rowCount} rows. */
-  private static boolean hasRowCount(
-      AdminClient inspector, JobStatus job, long firstEpoch, long lastEpoch, long rowCount) {
-    LongSummaryStatistics saved =
-        inspector.getHistory(job.getName(), firstEpoch - 1).stream()
-            .filter(record -> record.getEpoch() <= lastEpoch)
-            .mapToLong(CheckpointRecord::getRowCount)
-            .summaryStatistics();
-    return saved.getCount() == lastEpoch - firstEpoch + 1 && saved.getSum() == rowCount;
+  static boolean hasRowCount(
+      List<CheckpointRecord> history,
+      JobStatus job,
+      long firstEpoch,
+      long lastEpoch,
+      long rowCount) {
+    // The count of records proves nothing, because each generation of writers skips epochs.
+    boolean hasAllRecords =
+        (!history.isEmpty() && history.get(0).getEpoch() <= firstEpoch)
+            || sumRowCounts(history, 0, job.getCommittedEpoch()) == job.getSavedRows();
+    return hasAllRecords && sumRowCounts(history, firstEpoch, lastEpoch) == rowCount;
+  }
+
+  private static long sumRowCounts(
+      List<CheckpointRecord> history, long firstEpoch, long lastEpoch) {
+    return history.stream()
+        .filter(record -> record.getEpoch() >= firstEpoch && record.getEpoch() <= lastEpoch)
+        .mapToLong(CheckpointRecord::getRowCount)
+        .sum();
   }
 
   private static long getReleasedSequence(JobStatus job, int vnode) {

@@ -58,8 +58,14 @@ public final class LogKeys {
   public static @Nullable BlockKey loadKey(JobSpec job) {
     JobEncryption encryption = job.getEncryption();
     return job.hasEncryption()
-        ? new BlockKey(unwrapKey(encryption).getEncoded(), encryption.getHasPlaintextBlocks())
+        ? new BlockKey(unwrapKey(encryption).getEncoded(), getFirstEncryptedGeneration(encryption))
         : null;
+  }
+
+  private static long getFirstEncryptedGeneration(JobEncryption encryption) {
+    boolean isUnknown =
+        encryption.getHasPlaintextBlocks() && encryption.getFirstEncryptedGeneration() == 0;
+    return isUnknown ? Long.MAX_VALUE : encryption.getFirstEncryptedGeneration();
   }
 
   private static ByteString wrapKey(Key logKey, String keyFile) {

@@ -2,8 +2,10 @@ package io.epochlog.client.ownership;
 
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.rpc.proto.ExemptInput;
 import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.TargetRecord;
 import java.util.List;
 import java.util.Set;
 
@@ -38,22 +40,54 @@ public final class OwnershipChecks {
    * no key material, because targets store it.
    */
   public static JobRecord fetchJob(SinkClaim claim) throws SinkException {
+    return clearExemptInputs(fetchCatalogRecord(claim).toBuilder());
+  }
+
+  /**
+   * Is {@link #fetchJob} with only the input that a pending {@code --allow-replay} covers, or that
+   * the checks of an earlier release have passed. The remainder counts as added input.
+   */
+  public static JobRecord fetchExemptJob(SinkClaim claim) throws SinkException {
+    JobRecord job = fetchCatalogRecord(claim);
+    JobRecord.Builder exempt = job.toBuilder();
+    for (TargetRecord target : job.getTargetsList()) {
+      if (isPresentTarget(target, claim) && target.hasExemptInput()) {
+        ExemptInput input = target.getExemptInput();
+        exempt.getSpecBuilder().setSource(input.getSource());
+        exempt.clearSplits().addAllSplits(job.getSplitsList().subList(0, input.getSplitCount()));
+      }
+    }
+    return clearExemptInputs(exempt);
+  }
+
+  /** Returns whether the job of {@code claim} has gained no input since {@code exemptJob}. */
+  public static boolean hasAllInput(SinkClaim claim, JobRecord exemptJob) throws SinkException {
+    return computeDigest(exemptJob) == computeDigest(fetchJob(claim));
+  }
+
+  /** Targets store the record, and need no second copy of the source's options. */
+  private static JobRecord clearExemptInputs(JobRecord.Builder job) {
+    job.getTargetsBuilderList().forEach(TargetRecord.Builder::clearExemptInput);
+    return job.build();
+  }
+
+  private static boolean isPresentTarget(TargetRecord target, SinkClaim claim) {
+    return !target.hasLastEpoch()
+        && target.getSinkId().equals(claim.sinkId().toString())
+        && target
+            .getSpec()
+            .getConnector()
+            .equals(claim.ownershipContext().orElseThrow().sink().getConnector());
+  }
+
+  private static JobRecord fetchCatalogRecord(SinkClaim claim) throws SinkException {
     return claim
         .ownershipContext()
         .orElseThrow()
         .catalog()
         .findJob(claim.logId().toString())
         .filter(
-            job ->
-                job.getTargetsList().stream()
-                    .anyMatch(
-                        target ->
-                            !target.hasLastEpoch()
-                                && target.getSinkId().equals(claim.sinkId().toString())
-                                && target
-                                    .getSpec()
-                                    .getConnector()
-                                    .equals(claim.ownershipContext().get().sink().getConnector())))
+            job -> job.getTargetsList().stream().anyMatch(target -> isPresentTarget(target, claim)))
         .map(OwnershipChecks::removeKeyMaterial)
         .orElseThrow(
             () ->

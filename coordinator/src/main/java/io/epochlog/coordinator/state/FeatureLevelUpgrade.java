@@ -3,6 +3,7 @@ package io.epochlog.coordinator.state;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochlog.coordinator.state.external.ExternalLog;
+import io.epochlog.coordinator.state.job.EncryptionChanges;
 import io.epochlog.core.feature.FeatureLevel;
 
 /** Applies the command that raises the feature level. The leader has validated it. */
@@ -29,6 +30,10 @@ final class FeatureLevelUpgrade {
     for (LogState log : state.getLogs()) {
       if (!previousLevel.isAtLeast(FeatureLevel.V0_4)) {
         upgradeLogFromLevel03(log);
+      }
+      if (!previousLevel.isAtLeast(FeatureLevel.V0_5) && level.isAtLeast(FeatureLevel.V0_5)) {
+        log.getSinks().forEach(sink -> sink.recordExemptInput(log));
+        EncryptionChanges.limitPlaintextBlocks(log);
       }
       endGenerations(log);
     }

@@ -89,6 +89,9 @@ public final class BlockDecoder {
     try {
       loadSection(payload, 0, payload.layout().getPrefixBytes());
       BlockHeader header = HeaderCodec.readHeader(input);
+      if (key != null && !payload.layout().isEncrypted() && !key.acceptsPlaintext(header.tag())) {
+        throw new CorruptDataException("the block is not encrypted, but its log is");
+      }
       ByteReader.checkRange(
           "schema id", header.schemaId(), 1, payload.columns().getLogSchema().getColumnCount());
       int fromIndex = countRowsBelow(header, vnodes.start());
@@ -154,9 +157,6 @@ public final class BlockDecoder {
   private void loadSection(Payload payload, int section, int offset) {
     BlockLayout layout = payload.layout();
     if (!layout.isEncrypted()) {
-      if (key != null && !key.acceptsPlaintext()) {
-        throw new CorruptDataException("the block is not encrypted, but its log is");
-      }
       input.loadBytes(payload.bytes(), offset, layout.getSectionBytes(section));
       return;
     }

@@ -9,20 +9,21 @@ public final class BlockKey {
   private static final String ALGORITHM = "HmacSHA256";
 
   private final SecretKeySpec secret;
-  private final boolean acceptsPlaintext;
+  private final long firstEncryptedGeneration;
 
   /**
    * Creates a key.
    *
-   * @param acceptsPlaintext whether the log has blocks from before it was encrypted
+   * @param firstEncryptedGeneration only writers of earlier generations have written plaintext
+   *     blocks
    */
-  public BlockKey(byte[] secret, boolean acceptsPlaintext) {
+  public BlockKey(byte[] secret, long firstEncryptedGeneration) {
     this.secret = new SecretKeySpec(secret, ALGORITHM);
-    this.acceptsPlaintext = acceptsPlaintext;
+    this.firstEncryptedGeneration = firstEncryptedGeneration;
   }
 
-  boolean acceptsPlaintext() {
-    return acceptsPlaintext;
+  boolean acceptsPlaintext(BlockTag tag) {
+    return tag.generation().value() < firstEncryptedGeneration;
   }
 
   /** Returns the AES-256 key for {@code context}. */

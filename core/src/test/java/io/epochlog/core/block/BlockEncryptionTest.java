@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class BlockEncryptionTest {
-  private static final BlockKey KEY = new BlockKey(new byte[32], false);
+  private static final BlockKey KEY = new BlockKey(new byte[32], 0);
 
   private final BlockEncoder encoder = createEncoder();
   private final BlockDecoder decoder = new BlockDecoder();
@@ -103,10 +103,13 @@ class BlockEncryptionTest {
     ByteBuffer plaintext = BlockFixtures.encodeBlocks(rows, 1 << 23).get(0).frame();
 
     assertThatThrownBy(() -> decodeFrame(encrypted, null)).hasMessageContaining("has no key");
-    assertThatThrownBy(() -> decodeFrame(encrypted, new BlockKey(new byte[] {1}, false)))
+    assertThatThrownBy(() -> decodeFrame(encrypted, new BlockKey(new byte[] {1}, 0)))
         .hasMessageContaining("fails authentication");
     assertThatThrownBy(() -> decodeFrame(plaintext, KEY)).hasMessageContaining("is not encrypted");
-    assertThat(decodeFrame(plaintext, new BlockKey(new byte[32], true)).getRowCount())
+    long generation = BlockFixtures.TAG.generation().value();
+    assertThatThrownBy(() -> decodeFrame(plaintext, new BlockKey(new byte[32], generation)))
+        .hasMessageContaining("is not encrypted");
+    assertThat(decodeFrame(plaintext, new BlockKey(new byte[32], generation + 1)).getRowCount())
         .isEqualTo(10);
   }
 

@@ -49,7 +49,9 @@ final class WriterCheck {
   /** Is {@link #checkCommit}, but returns only a record that depends on no other writer. */
   Map<String, String> checkClaim(TableMetadata base) throws SinkException {
     Map<String, String> properties = checkCommit(base);
-    return properties.isEmpty() || isExempt(base, RecordedWriter.readProperty(base, progressId))
+    return properties.isEmpty()
+            || (isExempt(base, RecordedWriter.readProperty(base, progressId))
+                && OwnershipChecks.hasAllInput(claim, OwnershipChecks.fetchExemptJob(claim)))
         ? properties
         : Map.of();
   }
@@ -73,11 +75,13 @@ final class WriterCheck {
     OwnershipContext context = getContext();
     Optional<RecordedWriter> own = RecordedWriter.readProperty(base, progressId);
     if (!isCurrent(own, OwnershipContext.computeInputDigest(context.job(), context.splitCount()))) {
+      Optional<JobRecord> accepted =
+          isExempt(base, own)
+              ? Optional.of(OwnershipChecks.fetchExemptJob(claim))
+              : own.map(RecordedWriter::input);
       JobRecord job = OwnershipChecks.fetchJob(claim);
       if (!isCurrent(own, OwnershipChecks.computeDigest(job))) {
-        if (!isExempt(base, own)) {
-          checkOtherWriters(base, job, own.map(RecordedWriter::input));
-        }
+        checkOtherWriters(base, job, accepted);
         return new RecordedWriter(createRecord(job, own), job).formatProperty(progressId);
       }
     }

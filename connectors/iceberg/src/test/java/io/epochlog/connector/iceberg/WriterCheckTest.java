@@ -68,6 +68,19 @@ class WriterCheckTest {
   }
 
   @Test
+  void checksInputThatIsAddedBeforeAPermitIsApplied() throws Exception {
+    commitRow(submitJob(new FakeCatalog(), "a", "c"), 1);
+    FakeJob second = submitJob(cluster, "a");
+    second.allowReplay();
+    second.addSplit("c");
+
+    assertStops(() -> claimTable(second), "would replay split c");
+    second.allowReplay();
+    commitRow(second, 2);
+    assertIds(1L, 2L);
+  }
+
+  @Test
   void admitsTheFirstCommitOfTwoClaimsWithTheSameInput() throws Exception {
     try (SinkDriver late = submitJob(cluster, "a").createDriver(0)) {
       late.claimVnodes();

@@ -281,24 +281,28 @@ final class TableOwnership {
                 == OwnershipChecks.computeDigest(OwnershipChecks.fetchJob(claim)));
   }
 
-  /** Returns false if another reader or sink has changed the facts in the meantime. */
+  /**
+   * Returns false if another reader or sink has changed the facts in the meantime, or if the job
+   * has more input than the exemption that was recorded.
+   */
   private boolean tryAcquireTable(
       List<WriterRows.Row> ownRows, List<VnodeProgress> start, boolean wasAccepted)
       throws SQLException, SinkException {
     KnownSinks knownSinks = fetchKnownSinks();
+    TableWriters writers = new TableWriters(location, knownSinks);
+    Facts facts = readFacts(writers);
+    // A sink with progress and no record is that of an earlier release, whose checks it has passed.
+    boolean isExempt = allowsReplay(ownRows) || (ownRows.isEmpty() && facts.hasOwnProgress());
     Optional<JobRecord> job =
         !OwnershipChecks.isRecording(claim)
             ? Optional.empty()
-            : Optional.of(OwnershipChecks.fetchJob(claim));
-    TableWriters writers = new TableWriters(location, knownSinks);
-    Facts facts = readFacts(writers);
+            : Optional.of(
+                isExempt ? OwnershipChecks.fetchExemptJob(claim) : OwnershipChecks.fetchJob(claim));
     KeyTableTakeover takeover =
         new KeyTableTakeover(location, options, claim, writers, findKeyTableChoice(ownRows));
     Set<TableWriter> fenced = new LinkedHashSet<>();
     KeyTableTakeover.Decision decision;
-    // A sink with progress and no record is that of an earlier release, whose checks it has passed.
-    boolean comparesInput =
-        job.isPresent() && !allowsReplay(ownRows) && !(ownRows.isEmpty() && facts.hasOwnProgress());
+    boolean comparesInput = job.isPresent() && !isExempt;
     try {
       if (comparesInput) {
         fenced.addAll(
@@ -364,7 +368,7 @@ final class TableOwnership {
       storeRecord(record, ownRows, writers);
     }
     connection.setAutoCommit(true);
-    return true;
+    return job.isEmpty() || comparesInput || OwnershipChecks.hasAllInput(claim, job.get());
   }
 
   private Map<String, Long> selectAcceptedSequenceSums(

@@ -73,7 +73,8 @@ final class KeySpaceOwnership {
   }
 
   /**
-   * Returns false if another connection has changed a record, or a displaced sink has committed.
+   * Returns false if another connection has changed a record, a displaced sink has committed, or
+   * the job has more input than the permit that was recorded.
    */
   private boolean tryAcquireKeySpace(List<VnodeProgress> start) throws SinkException, IOException {
     List<RecordedWriter> others = RecordedWriter.readWriters(client, keySpace);
@@ -85,11 +86,12 @@ final class KeySpaceOwnership {
     }
     WriterRecord record = own.map(RecordedWriter::record).orElse(WriterRecord.getDefaultInstance());
     if (context.adoption().getReplayPermitCount() > record.getAdoption().getReplayPermitCount()) {
-      JobRecord job = OwnershipChecks.fetchJob(claim);
+      JobRecord job = OwnershipChecks.fetchExemptJob(claim);
       List<JobRecord> catalog =
           own.isPresent() || others.isEmpty() ? List.of() : context.catalog().listJobs();
       List<RecordedWriter> displaced = listEndedWithoutKeys(others, catalog);
-      return tryStoreRecord(job, displaced, own.isEmpty() && displaced.size() == others.size());
+      return tryStoreRecord(job, displaced, own.isEmpty() && displaced.size() == others.size())
+          && OwnershipChecks.hasAllInput(claim, job);
     }
     if (client.hexists(progressKey, FENCED_FIELD)) {
       throw OwnershipChecks.createStop(

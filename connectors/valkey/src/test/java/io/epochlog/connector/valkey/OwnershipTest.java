@@ -39,6 +39,17 @@ class OwnershipTest extends ValkeyFixture {
   }
 
   @Test
+  void checksInputThatIsAddedBeforeAPermitIsApplied() throws Exception {
+    writeRow(submitJob(catalog, "a", "c"));
+    FakeCatalog.FakeJob second = submitJob(new FakeCatalog(), "a");
+    second.allowReplay();
+    second.addSplit("c");
+    assertFailure(REJECTED, "would replay split c", () -> writeRow(second));
+    second.allowReplay();
+    writeRow(second);
+  }
+
+  @Test
   void sharesKeysUntilAddedInputOverlaps() throws Exception {
     writeRow(submitJob(catalog, "a"));
     FakeCatalog.FakeJob second = submitJob(catalog, "b");
@@ -149,8 +160,8 @@ class OwnershipTest extends ValkeyFixture {
         .addSink(createUpsertOptions().withOption("url", urls));
   }
 
-  private FakeCatalog.FakeJob submitJob(FakeCatalog cluster, String splitId) {
-    return cluster.submitJob(SCHEMA, splitId).addSink(createUpsertOptions());
+  private FakeCatalog.FakeJob submitJob(FakeCatalog cluster, String... splitIds) {
+    return cluster.submitJob(SCHEMA, splitIds).addSink(createUpsertOptions());
   }
 
   private SinkDriver writeRow(FakeCatalog.FakeJob job) throws SinkException {

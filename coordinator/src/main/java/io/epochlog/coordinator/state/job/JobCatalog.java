@@ -292,7 +292,9 @@ public final class JobCatalog {
   }
 
   private static TargetRecord.Builder createTarget(SinkState sink) {
-    return TargetRecord.newBuilder()
+    TargetRecord.Builder target = TargetRecord.newBuilder();
+    sink.findExemptInput().ifPresent(target::setExemptInput);
+    return target
         .setSinkId(sink.getId().toString())
         .setSpec(sink.getSpec())
         .addAllTableIds(sink.getClaims().listTableIds())
@@ -301,7 +303,7 @@ public final class JobCatalog {
 
   private static JobRecord removeDetail(JobRecord job) {
     JobRecord.Builder summary = job.toBuilder().clearSplits();
-    summary.getTargetsBuilderList().forEach(TargetRecord.Builder::clearStartSplits);
+    summary.getTargetsBuilderList().forEach(target -> target.clearStartSplits().clearExemptInput());
     if (job.getSpec().hasSource()) {
       summary.getSpecBuilder().getSourceBuilder().getConnectorBuilder().clearOptions();
     }

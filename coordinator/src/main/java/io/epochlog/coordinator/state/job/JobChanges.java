@@ -24,6 +24,7 @@ import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.SplitState;
+import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Collection;
@@ -81,9 +82,19 @@ public final class JobChanges {
     }
     if (state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
         && request.getAdoption().getSerializedSize() > 0) {
-      listChangedSinks(request).forEach(sink -> sink.addAdoption(request.getAdoption()));
+      listChangedSinks(request).forEach(sink -> addAdoption(sink, request.getAdoption()));
     }
     catalog.incrementVersion();
+  }
+
+  private void addAdoption(SinkState sink, TableAdoption adoption) {
+    sink.addAdoption(adoption);
+    if (adoption.getReplayPermitCount() > 0
+        && state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5)) {
+      state.getLogs().stream()
+          .filter(log -> log.getSinks().contains(sink))
+          .forEach(sink::recordExemptInput);
+    }
   }
 
   private Collection<SinkState> listChangedSinks(ChangeJobRequest request) {
@@ -231,7 +242,8 @@ public final class JobChanges {
         spec.getSource().getChecksKeyPlacement()
             != log.getSpec().getSource().getChecksKeyPlacement();
     if (update.hasEncryption()) {
-      spec.setEncryption(EncryptionChanges.resolveUpdate(log.getSpec(), update.getEncryption()));
+      spec.setEncryption(
+          EncryptionChanges.resolveUpdate(log, update.getEncryption(), state.getFeatureLevel()));
     }
     jobs.updateJob(log, spec, update.getSettings());
     if (update.hasEncryption()) {

@@ -18,6 +18,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExemptInput;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -28,6 +29,7 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +48,7 @@ public final class SinkState {
 
   private SinkSpec spec;
   private TableAdoption adoption;
+  private Optional<ExemptInput> exemptInput;
   private int parallelism;
   private boolean paused;
   private long acceptedOrderEpoch;
@@ -66,6 +69,7 @@ public final class SinkState {
 
     spec = stored.getSpec();
     adoption = stored.getAdoption();
+    exemptInput = stored.hasExemptInput() ? Optional.of(stored.getExemptInput()) : Optional.empty();
     parallelism = stored.getParallelism();
     paused = stored.getPaused();
     acceptedOrderEpoch = stored.getAcceptedOrderEpoch();
@@ -76,6 +80,7 @@ public final class SinkState {
     VnodeRange allVnodes = committed.getAllVnodes();
     SinkRecord.Builder record = SinkRecord.newBuilder();
     claims.writeTo(record);
+    exemptInput.ifPresent(record::setExemptInput);
     if (adoption.getSerializedSize() > 0) {
       record.setAdoption(adoption);
     }
@@ -114,6 +119,7 @@ public final class SinkState {
             .addAllStartSplits(startSplits)
             .addAllInheritedSequences(getTruncated().getSequences(allVnodes));
     claims.writeToSuccessor(record);
+    exemptInput.ifPresent(record::setExemptInput);
     return record;
   }
 
@@ -153,6 +159,24 @@ public final class SinkState {
 
   public TableAdoption getAdoption() {
     return adoption;
+  }
+
+  /** Returns the input to which the sink's exemptions are limited, if they are. */
+  public Optional<ExemptInput> findExemptInput() {
+    return exemptInput;
+  }
+
+  /** Limits the sink's exemptions to the present input of {@code log}. */
+  @StateMachineOnly
+  public void recordExemptInput(LogState log) {
+    if (log.getSpec().hasSource()) {
+      exemptInput =
+          Optional.of(
+              ExemptInput.newBuilder()
+                  .setSource(log.getSpec().getSource())
+                  .setSplitCount(log.getSplits().getSplitCount())
+                  .build());
+    }
   }
 
   /** Adds the statements of {@code added}, which the sink's next claims apply. */
