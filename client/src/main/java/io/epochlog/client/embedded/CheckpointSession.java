@@ -69,12 +69,7 @@ public final class CheckpointSession {
 
   /** Returns the end of the log. An order barrier follows it in the chain {@code chainId}. */
   public Head fetchHead(long chainId) {
-    DescribeLogRequest.Builder request =
-        DescribeLogRequest.newBuilder()
-            .setJobName(log.getJob().getName())
-            .setRunId(sender.getRunId());
-    DescribeLogResponse current =
-        coordinator.call(Request.newBuilder().setDescribeLog(request)).getDescribeLog();
+    DescribeLogResponse current = describeLog();
     ExternalCheckpoint head = new Checkpoint(current.getLogId(), current.getHead()).toMessage();
     return new Head(
         new Checkpoint(head.toBuilder().setChainId(chainId).build()).withMovedKeys(),
@@ -148,6 +143,10 @@ public final class CheckpointSession {
   public void discardPendingCheckpoint(Checkpoint start) {
     CheckpointSender.Builder discarding =
         sender.toBuilder().setIsStored(true).setDiscardsPending(true);
+    // A stream processor repeats this call at its restores, where later checkpoints may be its own.
+    if (sender.getRunId() == 0) {
+      discarding.addAllDiscardedAttempts(describeLog().getPendingAttemptsList());
+    }
     coordinator.call(Request.newBuilder().setPrepareCheckpoint(createMessage(start, discarding)));
   }
 
@@ -160,6 +159,14 @@ public final class CheckpointSession {
     coordinator.call(
         Request.newBuilder()
             .setCommitCuts(createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
+  }
+
+  private DescribeLogResponse describeLog() {
+    DescribeLogRequest.Builder request =
+        DescribeLogRequest.newBuilder()
+            .setJobName(log.getJob().getName())
+            .setRunId(sender.getRunId());
+    return coordinator.call(Request.newBuilder().setDescribeLog(request)).getDescribeLog();
   }
 
   private ExternalCheckpoint createMessage(Checkpoint checkpoint, CheckpointSender.Builder from) {

@@ -115,8 +115,8 @@ public final class LogClient implements AutoCloseable {
   }
 
   /**
-   * Connects without a store id, so any client that restores the preceding checkpoint counts as a
-   * restart.
+   * Connects without a store id, so any other such client that restores the preceding checkpoint
+   * counts as a restart.
    */
   public static LogClient connect(Path configFile, String jobName) {
     return connect(configFile, jobName, "");
@@ -275,7 +275,7 @@ public final class LogClient implements AutoCloseable {
     }
     CheckpointLocation location =
         CheckpointLocation.newBuilder().setEpoch(next.getEpoch()).setName(storeId).build();
-    checkpoints.prepareCheckpoint(next, storeId.isEmpty() ? List.of() : List.of(location));
+    checkpoints.prepareCheckpoint(next, List.of(location));
     return next;
   }
 

@@ -19,6 +19,11 @@ public final class ParsedIndexes {
   private final Map<Key, SegmentIndex> indexes = new LinkedHashMap<>();
   private long storedBytes;
 
+  void discardIndexes() {
+    indexes.clear();
+    storedBytes = 0;
+  }
+
   /** Returns the committed index at {@code location}, from {@code parser} unless it is cached. */
   SegmentIndex getIndex(long blobId, IndexLocation location, Supplier<SegmentIndex> parser) {
     Key key = new Key(blobId, location);

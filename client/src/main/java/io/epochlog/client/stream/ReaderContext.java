@@ -1,6 +1,7 @@
 package io.epochlog.client.stream;
 
 import io.epochlog.client.blob.BlobClient;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.CoordinatorClient;
@@ -55,6 +56,16 @@ public record ReaderContext(
         new ReadThrottle(loop, segments, memory, runtime.getProcessorCount()),
         options,
         runtime.createRandom());
+  }
+
+  /**
+   * Precedes a sink task's first read. A cluster that was restored or created again reuses blob
+   * ids, and a worker outlives it, so a task may share only frames that were read after its start.
+   */
+  void discardCachedFrames(LogId logId) {
+    tailCache.discardSpans();
+    parsedIndexes.discardIndexes();
+    sharedFrames.discardFrames(logId);
   }
 
   /** Sends a request to the coordinator. The caller retries it. */

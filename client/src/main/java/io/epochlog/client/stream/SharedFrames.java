@@ -53,6 +53,12 @@ public final class SharedFrames {
     this.loop = loop;
   }
 
+  /** A read in flight still completes for the sink tasks that have joined it. */
+  void discardFrames(LogId logId) {
+    frames.keySet().removeIf(key -> key.source().logId().equals(logId));
+    totalBytes = frames.keySet().stream().mapToLong(Key::getHeapBytes).sum();
+  }
+
   /** Returns the bytes that {@link #readFrames} would fetch now. */
   long countMissingBytes(Source source, List<FrameRange> ranges) {
     long byteCount = 0;

@@ -53,6 +53,7 @@ public final class SinkTaskClient {
   private volatile List<Long> barrierEpochs = List.of();
   private long firstTailEpoch;
   private long firstCurrentEpoch;
+  private boolean hasPolled;
   private long lastPollNanos;
   private long maxHistoricalReadBytes;
   private long skippedEpoch;
@@ -140,6 +141,10 @@ public final class SinkTaskClient {
   }
 
   CompletableFuture<PollLogResponse> pollLog(long afterEpoch) {
+    if (!hasPolled) {
+      hasPolled = true;
+      context.discardCachedFrames(getLogId());
+    }
     return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendPoll(afterEpoch, false))
         .thenApply(
             response -> {

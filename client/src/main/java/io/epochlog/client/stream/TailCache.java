@@ -63,6 +63,11 @@ public final class TailCache {
     this.blobClient = blobClient;
   }
 
+  void discardSpans() {
+    spansByBlobId.clear();
+    totalBytes = 0;
+  }
+
   /** Notes a committed length of a blob, which is always the end of a frame. */
   void recordLength(long blobId, long length) {
     Span last = spansByBlobId.get(blobId);

@@ -6,6 +6,8 @@ import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.SinkTaskState;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DamagedLogTest extends SinkTaskFixture {
   @Test
@@ -22,6 +24,26 @@ class DamagedLogTest extends SinkTaskFixture {
     server.missingBlobIds.clear();
     assertDeliveredWithin(3);
     assertReported(SinkTaskState.SINK_TASK_RUNNING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterSinkTaskReadsTheBlobThatARestoredClusterHasWrittenAgain(boolean reportsLengths) {
+    server.reportsLengths = reportsLengths;
+    log.indexEditor = index -> index.setGeneration(7);
+    log.commitEpochs(1, 2);
+    SinkTaskController earlier = startSinkTask();
+    runForSeconds(3);
+    assertReported(SinkTaskState.SINK_TASK_STOPPED, "generation 7");
+    earlier.closeSinkTask();
+    runForSeconds(3);
+    ScriptedLog restored = new ScriptedLog(getVnodeCount());
+    restored.commitEpochs(1, 2);
+    log.blobs.set(0, restored.blobs.getFirst());
+
+    startSinkTask();
+
+    assertDeliveredWithin(3);
   }
 
   @Test

@@ -135,6 +135,14 @@ class OwnershipIT extends CountingJobFixture {
         () -> assertThatThrownBy(() -> createFirstCheckpoint("")).hasMessageContaining("stored"));
   }
 
+  @Test
+  void applicationWithAStoreIdCannotReplaceTheCheckpointOfOneWithout() throws Exception {
+    createFirstCheckpoint("");
+
+    assertThatThrownBy(() -> createFirstCheckpoint("other"))
+        .hasMessageContaining("a store without a store id");
+  }
+
   private void createFirstCheckpoint(String storeId) throws InterruptedException {
     try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName, storeId)) {
       log.restoreCheckpoint(log.getInitialCheckpoint());

@@ -22,6 +22,8 @@ public final class Attempt {
   private boolean closed;
   private long lastStagedCut;
   private long lastCommittedCut;
+  private long lastPreparedEpoch;
+  private long firstDiscardedEpoch;
 
   Attempt(AttemptRecord stored) {
     writer = stored.getWriter();
@@ -33,6 +35,8 @@ public final class Attempt {
     stagedCuts = new StagedCuts(stored.getStagedCutsList());
     preparesCheckpoints = stored.getPreparesCheckpoints();
     owner = stored.getOwner();
+    lastPreparedEpoch = stored.getLastPreparedEpoch();
+    firstDiscardedEpoch = stored.getFirstDiscardedEpoch();
   }
 
   AttemptRecord toRecord() {
@@ -48,6 +52,8 @@ public final class Attempt {
         .addAllStagedCuts(stagedCuts.toRecords())
         .setPreparesCheckpoints(preparesCheckpoints)
         .setOwner(owner)
+        .setLastPreparedEpoch(lastPreparedEpoch)
+        .setFirstDiscardedEpoch(firstDiscardedEpoch)
         .build();
   }
 
@@ -127,6 +133,26 @@ public final class Attempt {
   List<SegmentReport> takeSegments(long segmentNumber) {
     lastCommittedCut = segmentNumber;
     return stagedCuts.takeSegments(segmentNumber);
+  }
+
+  long getLastPreparedEpoch() {
+    return lastPreparedEpoch;
+  }
+
+  void markPrepared(long epoch) {
+    lastPreparedEpoch = Math.max(lastPreparedEpoch, epoch);
+  }
+
+  /** Returns whether a checkpoint of {@code epoch} with this attempt's cuts was given up. */
+  boolean isEpochDiscarded(long epoch) {
+    return firstDiscardedEpoch > 0 && epoch >= firstDiscardedEpoch;
+  }
+
+  void discardEpochsAfter(long epoch) {
+    if (!isEpochDiscarded(epoch)) {
+      firstDiscardedEpoch = epoch + 1;
+      lastPreparedEpoch = Math.min(lastPreparedEpoch, epoch);
+    }
   }
 
   void markClosed() {

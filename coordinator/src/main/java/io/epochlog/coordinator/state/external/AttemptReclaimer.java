@@ -1,7 +1,10 @@
 package io.epochlog.coordinator.state.external;
 
+import static io.epochlog.coordinator.state.Refusals.require;
+
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.blob.BlobTable;
+import io.epochlog.rpc.proto.ErrorCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,6 +19,9 @@ final class AttemptReclaimer {
 
   /** An unused attempt with more counts than this for each vnode goes at the next restart. */
   private static final int MAX_ENTRIES_PER_VNODE = 256;
+
+  /** Bounds the metadata of an application that restarts again and again before it stores. */
+  private static final int MAX_CANDIDATE_COUNT = 500;
 
   private final LogState log;
   private final BlobTable blobs;
@@ -79,6 +85,46 @@ final class AttemptReclaimer {
     }
   }
 
+  /** Returns the attempts of the checkpoints that may be stored and are not committed. */
+  List<Long> listPendingAttempts() {
+    return attempts.listAttempts().stream()
+        .filter(this::isPending)
+        .map(Attempt::getNumber)
+        .toList();
+  }
+
+  /** Refuses a checkpoint of new attempts if too many others must be kept. */
+  void checkCandidateCount(List<Attempt> preparing) {
+    require(
+        preparing.stream().allMatch(this::isPending)
+            || attempts.listAttempts().stream()
+                    .filter(attempt -> attempt.getVnodes().contains(0) && isPending(attempt))
+                    .count()
+                < MAX_CANDIDATE_COUNT,
+        ErrorCode.FAILED_PRECONDITION,
+        "job %s keeps the cuts of %d checkpoints that were created and not committed; once no write to the application's store is in progress, call LogClient.discardPendingCheckpoint with the stored checkpoint",
+        log.getSpec().getName(),
+        MAX_CANDIDATE_COUNT);
+  }
+
+  /**
+   * Gives up the checkpoints after {@code epoch} of the attempts {@code numbers}. Their cuts stay
+   * while {@code epoch} is uncommitted, because it may name them too.
+   */
+  void discardCheckpoints(List<Long> numbers, long epoch) {
+    for (long number : numbers) {
+      Attempt attempt = attempts.findAttempt(number);
+      if (attempt == null || !log.getChains().isPreparedAfter(attempt, epoch)) {
+        continue;
+      }
+      if (epoch <= log.getCommittedEpoch().value()) {
+        discardAttempt(attempt);
+      } else {
+        attempt.discardEpochsAfter(epoch);
+      }
+    }
+  }
+
   void discardAttempt(Attempt attempt) {
     attempt
         .takeSegments(Long.MAX_VALUE)
@@ -94,6 +140,10 @@ final class AttemptReclaimer {
     return attempt.isClosed()
         && attempt.preparesCheckpoints()
         && attempt.getLastCommittedCut() == 0
-        && !log.getChains().isPrepared(attempt);
+        && !isPending(attempt);
+  }
+
+  private boolean isPending(Attempt attempt) {
+    return log.getChains().isPreparedAfter(attempt, log.getCommittedEpoch().value());
   }
 }

@@ -100,7 +100,7 @@ public final class CheckpointChains {
           jobName,
           epoch,
           location.getEpoch(),
-          location.getName());
+          location.getName().isEmpty() ? "a store without a store id" : location.getName());
     }
   }
 
@@ -205,10 +205,18 @@ public final class CheckpointChains {
     }
   }
 
-  /** Returns whether a prepared checkpoint names a segment of {@code attempt}. */
-  boolean isPrepared(Attempt attempt) {
-    return prepared.stream()
-        .anyMatch(entry -> entry.getAttemptsList().contains(attempt.getNumber()));
+  /**
+   * Returns whether a checkpoint after {@code epoch} that names {@code attempt} may be stored. That
+   * includes an embedded application's replaced candidates, because its store may finish a write
+   * late, or accept that of the earlier instance.
+   */
+  boolean isPreparedAfter(Attempt attempt, long epoch) {
+    return attempt.getLastPreparedEpoch() > epoch
+        || prepared.stream()
+            .anyMatch(
+                entry ->
+                    entry.getLastEpoch() > epoch
+                        && entry.getAttemptsList().contains(attempt.getNumber()));
   }
 
   boolean hasPreparedOfOtherRun(long runId) {

@@ -63,6 +63,9 @@ public final class ExternalLog {
   /** Whether the feature level allows to record key mappings and checkpoint locations. */
   private final boolean recordsEvidence;
 
+  /** Whether the feature level allows to keep replaced checkpoints, and to end discarded ones. */
+  private final boolean tracksCandidates;
+
   /** Refuses a log that has a source. */
   public ExternalLog(LogState log, ClusterState state) {
     require(
@@ -73,6 +76,7 @@ public final class ExternalLog {
     this.log = log;
     blobs = state.getBlobs();
     recordsEvidence = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
+    tracksCandidates = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
     attempts = log.getAttempts();
     chains = log.getChains();
     reclaimer = new AttemptReclaimer(log, blobs);
@@ -89,6 +93,7 @@ public final class ExternalLog {
         .setRequiresFixedVnodes(findSinkWithFixedVnodes().isPresent())
         .setHasUnrecordedKeyMapping(chains.getKeyMappings().hasUnrecordedMapping())
         .addAllPendingLocations(chains.listPendingLocations(runId))
+        .addAllPendingAttempts(reclaimer.listPendingAttempts())
         .setRequiresPairedUpdates(sinks.stream().anyMatch(sink -> hasMode(sink, "upsert")))
         .setRunEnded(chains.getRun(runId).getEnded())
         .setRunCommitted(chains.getRun(runId).getLastEpoch() > 0)
@@ -113,6 +118,7 @@ public final class ExternalLog {
         checkPredecessor(checkpoint);
       }
       checkpoint.getSegmentsList().forEach(this::getStagingAttempt);
+      checkNotDiscarded(checkpoint);
     }
     chains.checkChain(checkpoint, log.getSpec().getName());
     chains.checkNoStoredSuccessor(checkpoint.getSender(), epoch, log.getSpec().getName());
@@ -136,6 +142,7 @@ public final class ExternalLog {
     if (isCommitted(checkpoint) || checkpoint.getSegmentsCount() == 0) {
       if (checkpoint.getSender().getDiscardsPending()) {
         verifyRestore(checkpoint);
+        discardNamedCheckpoints(checkpoint);
         chains.discardOtherChain(checkpoint);
         chains.discardLocations();
       }
@@ -147,8 +154,16 @@ public final class ExternalLog {
     List<Attempt> preparing = checkpoint.getSegmentsList().stream().map(this::getAttempt).toList();
     checkOwnership(checkpoint);
     CheckpointSender sender = checkpoint.getSender();
+    boolean keepsCandidate = tracksCandidates && sender.getRunId() == 0;
+    if (keepsCandidate && !sender.getIsStored()) {
+      reclaimer.checkCandidateCount(preparing);
+    }
     if (recordsEvidence) {
       prepareEvidence(checkpoint);
+    }
+    discardNamedCheckpoints(checkpoint);
+    if (keepsCandidate) {
+      preparing.forEach(attempt -> attempt.markPrepared(checkpoint.getId().getEpoch()));
     }
     chains.recordPrepared(checkpoint, recordsEvidence ? sender.getLocationsList() : List.of());
     if (!sender.getIsStored()) {
@@ -381,6 +396,26 @@ public final class ExternalLog {
         log.getSpec().getName());
     chains.checkChain(checkpoint, log.getSpec().getName());
     chains.checkNotReplaced(checkpoint, log.getSpec().getName());
+    checkNotDiscarded(checkpoint);
+  }
+
+  private void discardNamedCheckpoints(ExternalCheckpoint start) {
+    if (tracksCandidates) {
+      reclaimer.discardCheckpoints(
+          start.getSender().getDiscardedAttemptsList(), start.getId().getEpoch());
+    }
+  }
+
+  private void checkNotDiscarded(ExternalCheckpoint checkpoint) {
+    long epoch = checkpoint.getId().getEpoch();
+    require(
+        checkpoint.getSegmentsList().stream()
+            .noneMatch(segment -> getAttempt(segment).isEpochDiscarded(epoch)),
+        ErrorCode.FAILED_PRECONDITION,
+        "the checkpoint for epoch %d of job %s was given up by discardPendingCheckpoint; %s",
+        epoch,
+        log.getSpec().getName(),
+        RESTORE_ADVICE);
   }
 
   /**
@@ -506,7 +541,7 @@ public final class ExternalLog {
     if (attempt == null) {
       throw createError(
           ErrorCode.FAILED_PRECONDITION,
-          "the cuts of writer attempt %d were discarded, because later writers of job %s have replaced it; %s",
+          "the cuts of writer attempt %d were discarded, because later writers of job %s have replaced it or its checkpoint was given up; %s",
           number,
           log.getSpec().getName(),
           RESTORE_ADVICE);

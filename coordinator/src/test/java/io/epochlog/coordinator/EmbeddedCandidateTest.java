@@ -1,0 +1,108 @@
+package io.epochlog.coordinator;
+
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Several checkpoints of an embedded application for one epoch, of which any may be stored. */
+class EmbeddedCandidateTest extends ExternalRunFixture {
+  private static final long EMBEDDED = 0;
+
+  private final ExternalCheckpoint start = fetchStart(EMBEDDED);
+
+  @Test
+  void restoresACheckpointThatIsStoredAfterManyRestarts() throws IOException {
+    ExternalCheckpoint storedLate = prepareAndClose(EMBEDDED, start, 1);
+    prepareAndClose(EMBEDDED, start, 2);
+    coordinator.restartFromSnapshot();
+    coordinator.runFor(Duration.ofSeconds(1));
+    for (int restart = 0; restart < 20; restart++) {
+      prepareAndClose(EMBEDDED, start, 2);
+    }
+
+    restoreCheckpoint(storedLate);
+    commitCheckpoint(prepareAndClose(EMBEDDED, storedLate, 4));
+
+    assertRows(5, 0);
+  }
+
+  @Test
+  void overlappingInstanceLeavesTheStoredCheckpointIntact() {
+    ScriptedAttempt overlapping = openWriter(EMBEDDED);
+    ExternalCheckpoint stored = prepareAndClose(EMBEDDED, start, 1);
+    prepareAndClose(EMBEDDED, start, 2);
+    ExternalCheckpoint other = createNext(start, overlapping.stageCut(4));
+    prepareCheckpoint(markStored(other, EMBEDDED));
+    prepareCheckpoint(other);
+
+    restoreCheckpoint(stored);
+
+    assertRows(1, 2);
+  }
+
+  @Test
+  void refusesACandidateAboveTheLimitUntilTheOthersAreGivenUp() {
+    for (int restart = 0; restart < 500; restart++) {
+      prepareAndClose(EMBEDDED, start, 1);
+    }
+    assertRefused(() -> prepareAndClose(EMBEDDED, start, 1), "discardPendingCheckpoint");
+
+    prepareCheckpoint(createDiscard(start));
+    commitCheckpoint(prepareAndClose(EMBEDDED, start, 3));
+
+    assertRows(3, 0);
+  }
+
+  @Test
+  void discardedCheckpointNeverCommits() {
+    ExternalCheckpoint discarded = prepareAndClose(EMBEDDED, start, 1);
+    ExternalCheckpoint discard = createDiscard(start);
+    prepareCheckpoint(discard);
+    assertRefused(() -> restoreCheckpoint(discarded), "given up");
+    ExternalCheckpoint stored = prepareAndClose(EMBEDDED, start, 2);
+
+    assertRefused(() -> restoreCheckpoint(discarded), "given up");
+    // The network has delayed a copy of the request.
+    prepareCheckpoint(discard);
+    restoreCheckpoint(stored);
+
+    assertRows(2, 0);
+  }
+
+  @Test
+  void discardKeepsAnUncommittedStartOfTheSameWriter() throws IOException {
+    ScriptedAttempt writer = openWriter(EMBEDDED);
+    ExternalCheckpoint kept = createNext(start, writer.stageCut(1));
+    prepareCheckpoint(kept);
+    ExternalCheckpoint discarded = createNext(kept, writer.stageCut(2));
+    prepareCheckpoint(discarded);
+    writer.closeWriter();
+
+    prepareCheckpoint(createDiscard(kept));
+    restoreCheckpoint(kept);
+    coordinator.restartFromSnapshot();
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertRefused(() -> restoreCheckpoint(discarded), "given up");
+    assertRefused(() -> commitCheckpoint(discarded), "given up");
+    commitCheckpoint(prepareAndClose(EMBEDDED, kept, 4));
+    assertRows(5, 0);
+  }
+
+  private ExternalCheckpoint createDiscard(ExternalCheckpoint continued) {
+    return continued.toBuilder()
+        .setSender(
+            createSender(EMBEDDED)
+                .setIsStored(true)
+                .setDiscardsPending(true)
+                .addAllDiscardedAttempts(describeLog(EMBEDDED).getPendingAttemptsList()))
+        .build();
+  }
+
+  private void restoreCheckpoint(ExternalCheckpoint checkpoint) {
+    verifyRestore(markStored(checkpoint, EMBEDDED));
+    prepareCheckpoint(markStored(checkpoint, EMBEDDED));
+    commitCheckpoint(checkpoint);
+  }
+}
