@@ -257,6 +257,20 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void tellsTheWriterOfAnOpenBlobThatLacksAReplica() {
+    ScriptedCoordinator leader = new ScriptedCoordinator(job -> job);
+    BlobPlacement open = leader.commitBlob(100, /* closed= */ false);
+    leader.runFor(Duration.ofSeconds(1));
+    assertThat(leader.pollWriter("worker-0").getDegradedBlobIdsList()).isEmpty();
+
+    leader.getHeartbeat(open.getReplicas(0).getNodeId()).getReplicasBuilder(0).setLength(10);
+    leader.runFor(Duration.ofSeconds(1));
+
+    assertThat(leader.pollWriter("worker-0").getDegradedBlobIdsList())
+        .containsExactly(open.getBlobId());
+  }
+
+  @Test
   void turnsFullDisksIntoBackpressure() {
     holders.forEach(nodeId -> coordinator.getHeartbeat(nodeId).setFreeBytes(90).setUsedBytes(910));
     coordinator.runFor(Duration.ofMillis(300));

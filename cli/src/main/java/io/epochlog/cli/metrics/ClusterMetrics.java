@@ -194,9 +194,9 @@ final class ClusterMetrics {
     addState("sink_state", labels, SINK_STATES, sink.getState());
     metrics.addCounter(
         "sink_committed_rows",
-        "Rows that the sink has committed.",
+        "Rows that the sink has committed. Those that a rewind delivers again count once.",
         labels,
-        sink.getCommittedRows());
+        Math.max(sink.getCommittedRows(), sink.getHighestCommittedRows()));
     metrics.addGauge(
         "sink_truncated_epoch",
         "The last epoch that the sink has committed in every vnode.",

@@ -157,6 +157,12 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     maxBlobAge = Comparators.max(age, options.maxBlobAge());
   }
 
+  void endBlobs(List<Long> blobIds) {
+    if (openBlob != null && blobIds.contains(openBlob.id.value())) {
+      expireBlob(openBlob);
+    }
+  }
+
   void setUnusableNodes(List<String> nodeIds) {
     policy.recordUnusableNodes(nodeIds);
     context.blobNodeReporter.recordUnusableNodes(nodeIds);

@@ -118,6 +118,7 @@ public final class CoordinatorSession implements AutoCloseable {
 
   private void handlePollResponse(PollWriterResponse response) {
     segments.setUnusableNodes(response.getUnusableNodeIdsList());
+    segments.endBlobs(response.getDegradedBlobIdsList());
     segments.setMaxBlobBytes(response.getMaxBlobBytes());
     segments.setMaxBlobAge(Duration.ofMillis(response.getMaxBlobAgeMs()));
     segments.setCreditLimit(response.getCreditLimitBytes());

@@ -148,6 +148,11 @@ public final class SegmentWriter implements AutoCloseable {
     uploader.setUnusableNodes(nodeIds);
   }
 
+  /** Ends the open blob if it is among {@code blobIds}, because only a closed one is repaired. */
+  public void endBlobs(List<Long> blobIds) {
+    uploader.endBlobs(blobIds);
+  }
+
   /** Sets the size at which a blob ends. 0 keeps the current size. */
   public void setMaxBlobBytes(long byteCount) {
     if (byteCount > 0) {

@@ -64,6 +64,9 @@ final class StandbyBlobs {
   /** The suspicion version for which the open blob's successor was last requested, or -1. */
   private long successorVersion = -1;
 
+  /** The suspicion version for which slow nodes have last ended the backoff, or -1. */
+  private long backoffResetVersion = -1;
+
   /** Whether failed nodes that only this writer knew of may have lowered a standby's spread. */
   private boolean avoidedFailedNodes;
 
@@ -142,6 +145,11 @@ final class StandbyBlobs {
   /** Allocates a standby that avoids all of {@code nodeIds}, which are slow at the same time. */
   void requestStandbyAvoiding(List<String> nodeIds) {
     slowNodeIds = nodeIds;
+    // A new suspicion may permit a placement in two domains, which earlier attempts were refused.
+    if (backoffResetVersion != policy.getSuspicionVersion()) {
+      backoffResetVersion = policy.getSuspicionVersion();
+      resetBackoff();
+    }
     requestStandbys();
   }
 

@@ -318,6 +318,38 @@ class BlobSwitchTest {
   }
 
   @Test
+  void endsIdleBlobThatLacksAReplica() {
+    fixture.appendBlocks(1);
+    fixture.completeCheckpoint();
+    fixture.coordinator.updateWriters(state -> state.addDegradedBlobIds(1));
+    fixture.runForMillis(1000);
+
+    assertThat(fixture.completeCheckpoint().getClosedBlobIdsList()).containsExactly(1L);
+  }
+
+  /** The added node stands for the placement in two domains that a failure permits. */
+  @Test
+  void leavesAFrozenReplicaWithoutTheBackoffOfRefusedAllocations() {
+    fixture = new WriterFixture(3);
+    for (int count = 0; count < 300; count++) {
+      fixture.appendBlocks(1);
+      fixture.runForMillis(10);
+    }
+    int allocationCount = fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS).size();
+    while (fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS).size()
+        == allocationCount) {
+      fixture.appendBlocks(1);
+      fixture.runForMillis(10);
+    }
+    fixture.blobNodes.startNode("blob-3");
+    fixture.blobNodes.getNode("blob-0").freeze();
+    fixture.appendBlocks(1);
+
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(200))))
+        .hasSizeGreaterThan(1);
+  }
+
+  @Test
   void waitsForSlowReplicaWhenNoStandbyCanAvoidIt() {
     fixture = new WriterFixture(3);
     fixture.blobNodes.getNode("blob-0").freeze();

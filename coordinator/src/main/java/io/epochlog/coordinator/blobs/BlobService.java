@@ -5,6 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochlog.coordinator.proto.AllocateBlobs;
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.ReplicaSet;
@@ -150,6 +151,22 @@ public final class BlobService {
                     degraded.lacksReplica(blob.getBlobId())
                         || !Collections.disjoint(
                             blob.getNodeIdsList(), nodes.getUnusableNodeIds()));
+  }
+
+  /**
+   * Returns the open blobs of {@code log} that lack a replica although all their nodes are usable.
+   */
+  public List<Long> listDamagedOpenBlobs(LogState log) {
+    if (degraded.countUnderReplicatedBlobs() == 0 || !nodes.canPlaceBlobs()) {
+      return List.of();
+    }
+    return term.getState().getBlobs().listOpenBlobs(log).stream()
+        .filter(
+            blob ->
+                degraded.lacksReplica(blob.getBlobId())
+                    && Collections.disjoint(blob.getNodeIdsList(), nodes.getUnusableNodeIds()))
+        .map(BlobRecord::getBlobId)
+        .toList();
   }
 
   /** Answers a blob node with its deletions and repairs. */

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.leader;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.DiskController;
 import io.epochlog.coordinator.blobs.DiskController.Shortage;
@@ -15,14 +16,17 @@ import io.epochlog.coordinator.read.ReaderController;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.coordinator.term.BacklogTrend;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.RateMeter;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.JobRetention;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -35,10 +39,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 
 /** The leader's components for one job. */
 final class JobController implements DiskController.Job {
+  /** A longer gap between an engine's checkpoints is an interruption. */
+  private static final Duration MAX_EXTERNAL_CHECKPOINT_INTERVAL = Duration.ofMinutes(15);
+
   /** A sink's controller and its measured rates. */
   record SinkEntry(ReaderController readers, RateMeter committedRows) {}
 
@@ -55,7 +63,8 @@ final class JobController implements DiskController.Job {
   private final Map<String, SinkEntry> sinksById = new LinkedHashMap<>();
   private final RateMeter savedRows = new RateMeter();
   private final RateMeter savedBytes = new RateMeter();
-  private final RateMeter backlogBytes = new RateMeter();
+  private final BacklogTrend backlogTrend = new BacklogTrend();
+  private Duration externalCheckpointInterval;
   private long lastTickNanos = Long.MIN_VALUE;
   private long rejectedReportCount;
   private String lastShorteningWarning = "";
@@ -72,6 +81,7 @@ final class JobController implements DiskController.Job {
     this.log = log;
     this.workers = workers;
     this.blobs = blobs;
+    externalCheckpointInterval = measureExternalCheckpointInterval(log);
     splits = new SplitStatusTable(log, term.getLoop());
     this.backgroundCommands = backgroundCommands;
     readBudget = new ReadBudgetScheduler(term, log, defaultReadBudget);
@@ -80,7 +90,7 @@ final class JobController implements DiskController.Job {
     Runnable listener =
         () -> {
           blobs.recordCheckpoint(log);
-          recordSavedTotals();
+          recordCheckpoint();
           logLocator.announceCheckpoint();
           sinksById.values().forEach(entry -> entry.readers().advanceCommits());
         };
@@ -128,16 +138,60 @@ final class JobController implements DiskController.Job {
       if (blobs.isMetadataVerified()) {
         entry.readers().advanceState();
       }
-      entry.committedRows().recordTotal(nowNanos, sink.getCommittedRowCount());
+      entry
+          .committedRows()
+          .recordTotal(
+              nowNanos,
+              sink.getCommittedRowCount(),
+              Comparators.max(getCheckpointInterval(), getCommitInterval(sink)));
     }
     recordSavedTotals();
-    backlogBytes.recordTotal(nowNanos, log.getBacklogBytes());
+  }
+
+  private void recordCheckpoint() {
+    externalCheckpointInterval = measureExternalCheckpointInterval(log);
+    recordSavedTotals();
+    backlogTrend.recordBacklog(
+        term.getLoop().getNanoTime(),
+        log.getBacklogBytes() - log.getHistory().findLastRecord().orElseThrow().getStoredBytes(),
+        Comparators.max(getCheckpointInterval(), findLongestCommitInterval()));
+  }
+
+  private Duration getCheckpointInterval() {
+    return log.getSpec().hasSource()
+        ? Duration.ofMillis(log.getSpec().getCheckpointIntervalMs())
+        : externalCheckpointInterval;
+  }
+
+  /** An outside engine does not state its interval. */
+  private static Duration measureExternalCheckpointInterval(LogState log) {
+    if (log.getSpec().hasSource()) {
+      return Duration.ZERO;
+    }
+    SequencedCollection<CheckpointRecord> lastTwo =
+        log.getHistory()
+            .getRecordsAfter(new Epoch(Math.max(0, log.getCommittedEpoch().value() - 2)));
+    return lastTwo.isEmpty()
+        ? Duration.ZERO
+        : Comparators.min(
+            MAX_EXTERNAL_CHECKPOINT_INTERVAL,
+            Duration.ofMillis(lastTwo.getLast().getDueAtMs() - lastTwo.getFirst().getDueAtMs()));
+  }
+
+  private static Duration getCommitInterval(SinkState sink) {
+    return Duration.ofMillis(sink.getSpec().getCommitIntervalMs());
+  }
+
+  private Duration findLongestCommitInterval() {
+    return log.getSinks().stream()
+        .map(JobController::getCommitInterval)
+        .reduce(Duration.ZERO, Comparators::max);
   }
 
   private void recordSavedTotals() {
     long nowNanos = term.getLoop().getNanoTime();
-    savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows());
-    savedBytes.recordTotal(nowNanos, log.getSaved().getTotalBytes());
+    savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows(), getCheckpointInterval());
+    savedBytes.recordTotal(nowNanos, log.getSaved().getTotalBytes(), getCheckpointInterval());
   }
 
   void stop() {
@@ -275,7 +329,8 @@ final class JobController implements DiskController.Job {
   }
 
   double getBacklogGrowthPerSecond() {
-    return backlogBytes.getRatePerSecond();
+    return backlogTrend.computeGrowthPerSecond(
+        getSavedBytesPerSecond(), findLongestCommitInterval());
   }
 
   long getRejectedReportCount() {

@@ -21,9 +21,6 @@ import java.util.SequencedCollection;
 
 /** Describes a job for the status. */
 final class JobStatusReporter {
-  /** A backlog that changes by less than this part of the ingest is treated as steady. */
-  private static final double STEADY_FRACTION = 0.25;
-
   private final Term term;
   private final JobController job;
   private final LogState log;
@@ -74,7 +71,7 @@ final class JobStatusReporter {
     }
     blobs.getDisks().describeJob(log, status);
     double growth = job.getBacklogGrowthPerSecond();
-    if (growth > STEADY_FRACTION * job.getSavedBytesPerSecond() && !log.hasInputEnded()) {
+    if (growth > 0 && !log.hasInputEnded()) {
       long roomBytes = status.getEffectiveCapBytes() - log.getBacklogBytes();
       status.setSecondsToCap(Math.max(0, Math.round(roomBytes / growth)));
     }
@@ -142,6 +139,8 @@ final class JobStatusReporter {
                     : plan.getParallelism())
             .setTruncatedEpoch(truncatedEpoch.value())
             .setCommittedRows(sink.getCommittedRowCount())
+            .setHighestCommittedRows(
+                Math.max(sink.getCommittedRowCount(), entry.committedRows().getHighestTotal()))
             .setShardCount(sink.getSpec().getShardCount())
             .setRetainedRows(sink.getRetention().getRetainedRowCount())
             .setRewindCount(sink.getClaims().getRewindCount())

@@ -42,6 +42,7 @@ public final class ConnectionLimit {
   private long lastUsedNanos;
   private long lastSufficientNanos;
   private long lastFitNanos;
+  private boolean hasReviewedPlan;
 
   /** Creates a limit that allows every sink task until one reports a quota. */
   public ConnectionLimit(ConnectionShares shares, String sinkId) {
@@ -68,6 +69,12 @@ public final class ConnectionLimit {
       lastFitNanos = nowNanos;
       return false;
     }
+    int plannedCount = Math.ceilDiv(loads.size(), shardCount);
+    if (!hasReviewedPlan && plannedCount < fullCount) {
+      // The demand is not replicated, and an earlier leader has fitted the plan to it.
+      demandCount = plannedCount;
+    }
+    hasReviewedPlan = true;
     boolean hasNewDemand =
         updateDemand(Math.min(fullCount, countNeeded(loads, shardCount)), fullCount, nowNanos);
     share = Double.POSITIVE_INFINITY;
@@ -83,7 +90,6 @@ public final class ConnectionLimit {
                         Math.min(demandCount, fullCount),
                         nowNanos)));
     maxCount = Math.clamp((long) share, 1, demandCount);
-    int plannedCount = Math.ceilDiv(loads.size(), shardCount);
     // A quota leaves spare connections, so a small excess restarts no sink task.
     if (4L * plannedCount <= 5L * maxCount) {
       lastFitNanos = nowNanos;

@@ -54,6 +54,7 @@ public final class WriterPolls {
 
   private final Term term;
   private final LogState log;
+  private final BlobService blobs;
   private final BlobNodeRegistry blobNodes;
   private final DiskController disks;
   private final Driver driver;
@@ -61,6 +62,7 @@ public final class WriterPolls {
   private final LongPolls shortPolls;
   private final LongPolls longPolls;
   private List<WriterSession> creditHolders = List.of();
+  private List<Long> degradedBlobIds = List.of();
   private long backpressuredCount;
   private Conditions conditions = new Conditions(List.of(), 0, true);
 
@@ -70,6 +72,7 @@ public final class WriterPolls {
     this.term = term;
     this.log = log;
     this.driver = driver;
+    this.blobs = blobs;
     blobNodes = blobs.getNodes();
     disks = blobs.getDisks();
     shortPolls = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
@@ -118,6 +121,7 @@ public final class WriterPolls {
 
   /** Answers the polls that have timed out or have something to learn. Called on each tick. */
   public void releaseDuePolls() {
+    degradedBlobIds = blobs.listDamagedOpenBlobs(log);
     Conditions previous = conditions;
     conditions =
         new Conditions(
@@ -219,6 +223,7 @@ public final class WriterPolls {
             .setCreditLimitBytes(Math.max(shareLimitBytes, driver.computeMinimumLimit(session)))
             .setMaxBlobBytes(disks.getMaxBlobBytes(log, creditHolders.size()))
             .setMaxBlobAgeMs(disks.getMaxBlobAge(log).toMillis())
+            .addAllDegradedBlobIds(degradedBlobIds)
             .addAllUnusableNodeIds(blobNodes.getUnusableNodeIds());
     driver.completeResponse(session, response);
     return response.build();

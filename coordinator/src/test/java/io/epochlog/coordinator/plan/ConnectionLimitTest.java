@@ -55,6 +55,18 @@ final class ConnectionLimitTest {
   }
 
   @Test
+  void keepsTheNarrowPlanOfAnEarlierLeaderUntilTheLoadRises() {
+    PlannedSink sink = addSink("first", 58, 0.1);
+    sink.taskCount = 1;
+    advanceSeconds(5);
+    assertThat(sink.limit.applyLimit(SPEC).getMaxConnections()).isOne();
+
+    sink.load = FULL_COUNT;
+    advanceSeconds(3);
+    assertThat(sink.taskCount).isEqualTo(FULL_COUNT);
+  }
+
+  @Test
   void keepsEverySinkTaskWithoutQuota() {
     PlannedSink sink = addSink("", 0, 0);
     advanceSeconds(300);

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.consensus.election;
 
+import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.rpc.proto.DelaySummary;
 import io.epochlog.rpc.proto.LeadershipMove;
 import io.epochlog.rpc.proto.MemberReport;
@@ -365,8 +366,10 @@ final class LeadershipPolicy {
     for (NodeRole role : NodeRole.values()) {
       int count = role.getCount(member.getReachedNodes());
       int otherCount = role.getCount(other.getReachedNodes());
-      // The fault of a single node among several is more likely that node's own.
-      if (otherCount - count >= Math.max(count == 0 ? 1 : 2, otherCount * COVERAGE_MARGIN)) {
+      // The fault of a single node is more likely that node's own, so it counts only if the others
+      // cannot do without it.
+      boolean isEssential = count < (role == NodeRole.BLOB ? BlobTable.REPLICA_COUNT : 1);
+      if (otherCount - count >= Math.max(isEssential ? 1 : 2, otherCount * COVERAGE_MARGIN)) {
         return Optional.of(
             "it reaches %d %s, and %s reaches %d"
                 .formatted(count, role.description, other.getMemberId(), otherCount));

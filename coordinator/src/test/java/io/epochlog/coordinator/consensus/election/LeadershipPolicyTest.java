@@ -103,6 +103,12 @@ class LeadershipPolicyTest {
   }
 
   @Test
+  void movesForOneBlobNodeOnlyIfEveryBlobNeedsIt() {
+    assertThat(checkReach(3, 2, 3, 3)).contains("it reaches 2 blob nodes, and c1 reaches 3");
+    assertThat(checkReach(3, 3, 3, 4)).isEmpty();
+  }
+
+  @Test
   void keepsLeaderIfAFollowerReachesAnotherEqualPartOfTheRegisteredNodes() {
     assertThat(checkLostBlobNodes(/* reachedCount= */ 1, /* registeredCount= */ 3)).isEmpty();
     assertThat(checkLostBlobNodes(/* reachedCount= */ 55, /* registeredCount= */ 110)).isEmpty();
