@@ -18,6 +18,7 @@ import io.epochlog.rpc.proto.RaiseFeatureLevelRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SinkStart;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.UUID;
@@ -91,6 +92,22 @@ class FeatureLevelTest {
     assertThat(coordinator.getState().getJob(log.getSpec().getName()).getSinks())
         .extracting(SinkState::getSpec)
         .contains(spec.build());
+
+    // The command line of release 0.3.0 knows no query.
+    spec.getConnectorBuilder().clearQuery();
+    Request.Builder replacement = Request.newBuilder();
+    replacement
+        .getChangeJobBuilder()
+        .getAddSinkBuilder()
+        .setJobName(log.getSpec().getName())
+        .setStart(SinkStart.START_REPLACING_SINK)
+        .setOtherSinkName("view")
+        .setInheritsProgress(true)
+        .getSinkBuilder()
+        .setSinkId(UUID.randomUUID().toString())
+        .setSpec(spec);
+    assertThatThrownBy(() -> coordinator.call(replacement))
+        .hasMessageContaining("sink view has another query than its replacement");
   }
 
   private static long pollThroughEpoch(ScriptedCoordinator leader) {

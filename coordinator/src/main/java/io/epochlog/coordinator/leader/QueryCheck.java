@@ -4,6 +4,7 @@ import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
@@ -13,6 +14,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobUpdate;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
@@ -32,6 +34,7 @@ record QueryCheck(ClusterState state) {
     submission.getSinksList().forEach(sink -> checkPlan(submission.getJob(), sink.getSpec()));
     checkAddition(request.getAddSink().getJobName(), request.getAddSink().getSink());
     checkAddition(change.getAddSink().getJobName(), change.getAddSink().getSink());
+    checkInheritance(change.getAddSink());
     UpdateSinkRequest update =
         change.hasUpdateSink() ? change.getUpdateSink() : request.getUpdateSink();
     if (update.hasSpec()) {
@@ -45,6 +48,19 @@ record QueryCheck(ClusterState state) {
 
   private void checkAddition(String jobName, NewSink sink) {
     state.findJob(jobName).ifPresent(log -> checkPlan(log.getSpec(), sink.getSpec()));
+  }
+
+  /** The command line of release 0.3.0 asks to inherit progress without knowing of queries. */
+  private void checkInheritance(SinkAddition addition) {
+    Optional<LogState> log = state.findJob(addition.getJobName());
+    if (addition.getInheritsProgress()
+        && log.isPresent()
+        && hasOtherQuery(log.get(), addition.getOtherSinkName(), addition.getSink().getSpec())) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "sink %s has another query than its replacement, which a rewind would apply to its rows; replace it with the command line of release %s"
+              .formatted(addition.getOtherSinkName(), NodeVersions.CURRENT.getRelease()));
+    }
   }
 
   private void checkJobUpdate(JobUpdate update) {
@@ -68,14 +84,20 @@ record QueryCheck(ClusterState state) {
   }
 
   private static void checkUpdate(LogState log, SinkSpec next) {
-    for (SinkState sink : log.getSinks()) {
-      if (sink.getSpec().getName().equals(next.getName())
-          && !QueryPlans.haveSameQuery(
-              log.getSpec(), sink.getSpec().getConnector(), next.getConnector())) {
-        throw new RpcException(
-            ErrorCode.FAILED_PRECONDITION, QueryPlans.describeChange(next.getName()));
-      }
+    if (hasOtherQuery(log, next.getName(), next)) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION, QueryPlans.describeChange(next.getName()));
     }
+  }
+
+  private static boolean hasOtherQuery(LogState log, String sinkName, SinkSpec next) {
+    return log.getSinks().stream()
+        .map(SinkState::getSpec)
+        .anyMatch(
+            current ->
+                current.getName().equals(sinkName)
+                    && !QueryPlans.haveSameQuery(
+                        log.getSpec(), current.getConnector(), next.getConnector()));
   }
 
   private void checkPlan(JobSpec job, SinkSpec sink) {
