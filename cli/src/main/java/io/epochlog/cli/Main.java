@@ -12,6 +12,7 @@ import io.epochlog.cli.cluster.ClusterCommand;
 import io.epochlog.cli.cluster.ServerCommand;
 import io.epochlog.cli.common.ClientWarmUp;
 import io.epochlog.cli.common.Logging;
+import io.epochlog.cli.common.StandardOutput;
 import io.epochlog.cli.dashboard.DashboardCommand;
 import io.epochlog.cli.demo.DemoCommand;
 import io.epochlog.cli.report.RecordCommand;
@@ -23,9 +24,7 @@ import io.epochlog.jobs.common.ErrorMessages;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
@@ -49,9 +48,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "A replicated log between a streaming job and its sinks.",
     versionProvider = Main.class)
 public final class Main implements IVersionProvider {
-  private static final int FILE_TYPE_MASK = 0xF000;
-  private static final int PIPE_FILE_TYPE = 0x1000;
-  private static final int SOCKET_FILE_TYPE = 0xC000;
 
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
@@ -113,22 +109,13 @@ public final class Main implements IVersionProvider {
             new PrintWriter(System.out, true, UTF_8),
             new PrintWriter(System.err, true, UTF_8),
             arguments);
-    if (exitCode == ExitCode.OK && System.out.checkError() && !isOutputPiped()) {
+    // A write to a pipe fails only if its reader, such as head, needs no more output.
+    if (exitCode == ExitCode.OK && System.out.checkError() && !StandardOutput.isPiped()) {
       System.err.println(
           "epochlog: the output is incomplete, because a write to standard output has failed; check the free space of its disk");
       exitCode = ExitCode.SOFTWARE;
     }
     System.exit(exitCode);
-  }
-
-  /** A write to a pipe fails only if its reader, such as {@code head}, needs no more output. */
-  private static boolean isOutputPiped() {
-    try {
-      int fileType = (int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & FILE_TYPE_MASK;
-      return fileType == PIPE_FILE_TYPE || fileType == SOCKET_FILE_TYPE;
-    } catch (IOException | UnsupportedOperationException _) {
-      return false;
-    }
   }
 
   /** Runs a command in this JVM and returns its exit code. */

@@ -165,12 +165,14 @@ class ConsumerIT {
         .contains("another consumer");
     String jvmNotice = "Picked up JAVA_TOOL_OPTIONS: -Djava.io.tmpdir=/var/tmp\n";
     cluster.runCommand("sink", "commit", JOB_NAME, CONSUMER, jvmNotice + repeated.errors());
-    assertThat(cluster.runCommand("consume", JOB_NAME, CONSUMER, "--follow")).isEmpty();
+    assertThat(cluster.runCommand("consume", JOB_NAME, CONSUMER, "--follow", "--commit-on-write"))
+        .isEmpty();
 
-    assertThat(cluster.runCommand("consume", JOB_NAME, "all"))
+    assertThat(cluster.runCommand("consume", JOB_NAME, "all", "--commit-on-write"))
         .hasLineCount(1000)
         .contains("amount");
-    assertThat(cluster.runCommand("consume", JOB_NAME, "all", "--follow")).isEmpty();
+    assertThat(cluster.runCommand("consume", JOB_NAME, "all", "--follow", "--commit-on-write"))
+        .isEmpty();
     cluster.runCommand("job", "wait", JOB_NAME);
   }
 

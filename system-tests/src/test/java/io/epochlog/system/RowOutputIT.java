@@ -98,6 +98,23 @@ class RowOutputIT {
   }
 
   @Test
+  void commitsNoRowThatIsOnlyInAPipe() throws Exception {
+    Process consumer =
+        new ProcessBuilder(
+                "../bin/epochlog",
+                "consume",
+                JOB_NAME,
+                "scoring",
+                "--config=" + cluster.getCluster().getClientConfigFile())
+            .start();
+
+    assertThat(consumer.inputReader().readAllLines()).isEmpty();
+    assertThat(consumer.errorReader().readAllAsString()).contains("is a pipe", "--no-commit");
+    assertThat(consumer.waitFor()).isOne();
+    assertThat(cluster.getJob().getBacklogRows()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
   void printsTheRowsOfOneKey() {
     List<String> expected =
         cluster

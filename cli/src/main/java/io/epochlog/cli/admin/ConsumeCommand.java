@@ -3,6 +3,7 @@ package io.epochlog.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.cli.common.ClientCommand;
+import io.epochlog.cli.common.StandardOutput;
 import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.core.row.RowBatch;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "consume",
     description = {
-      "Print a consumer's undelivered rows, and commit each epoch after writing it.",
+      "Print a consumer's undelivered rows, and commit each epoch after writing it to a file.",
       "It uses the credentials of consumer.yaml, beside client.yaml."
     })
 public final class ConsumeCommand extends ClientCommand
@@ -57,6 +58,11 @@ public final class ConsumeCommand extends ClientCommand
   boolean noCommit;
 
   @Option(
+      names = "--commit-on-write",
+      description = "Commit rows once they are in a pipe, even if its reader then fails.")
+  boolean commitsOnWrite;
+
+  @Option(
       names = PositionFields.PREFIX_OPTION,
       paramLabel = "TEXT",
       description = PositionFields.PREFIX_DESCRIPTION)
@@ -73,6 +79,14 @@ public final class ConsumeCommand extends ClientCommand
       throw new CommandException(
           "--follow cannot be combined with --no-commit, because 'sink commit' would end this reader; run the command repeatedly without --follow");
     }
+    if (noCommit && commitsOnWrite) {
+      throw new CommandException("--no-commit cannot be combined with --commit-on-write");
+    }
+    if (!noCommit && !commitsOnWrite && StandardOutput.isPiped()) {
+      throw new CommandException(
+          "standard output is a pipe, whose reader may fail before it has stored the rows; pass --no-commit and run 'sink commit' afterwards, write to a file, or accept that loss with --commit-on-write");
+    }
+    StandardOutput.syncName();
     try (LogReader reader = LogReader.open(createReaderConfig(jobName, sinkName));
         ArrowRowWriter writer = prepareOutput(reader.getSchema())) {
       arrowWriter = writer;
@@ -90,6 +104,7 @@ public final class ConsumeCommand extends ClientCommand
           barrier = newBarrier;
           newBarrier = null;
           if (!noCommit) {
+            StandardOutput.syncContent();
             reader.commitBarrier(barrier);
           }
         }
@@ -97,6 +112,7 @@ public final class ConsumeCommand extends ClientCommand
       if (writer != null) {
         writer.endStream();
       }
+      StandardOutput.syncContent();
       if (noCommit) {
         printNotice(barrier.getPosition());
       }

@@ -61,7 +61,6 @@ final class Positions {
     Arrays.fill(epochs, -1);
     for (String position : positions) {
       checkArgument(isPosition(position), "\"%s\" is not a reader's position", position);
-      List<String> parts = Splitter.on('/').splitToList(position.strip());
       checkArgument(
           matchOrigin(position).group(1).equals(sinkId),
           "position %s belongs to another consumer; this one has the id %s",
