@@ -65,7 +65,9 @@ record SuccessionCheck(
         claim.predecessors().stream()
             .takeWhile(sink -> sink.kind().isReplaced() && hasSamePrefix(sink))
             .toList();
-    if (replaced.isEmpty() || (!wasAccepted && getContext().adoption().getRowsMoved())) {
+    if (replaced.isEmpty()
+        || start.stream().allMatch(VnodeProgress::isMissing)
+        || (!wasAccepted && getContext().adoption().getRowsMoved())) {
       return start;
     }
     // A missing entry has a negative sequence.
@@ -78,21 +80,21 @@ record SuccessionCheck(
         sequences.set(index, Math.max(sequences.get(index), written.get(index).nextSequence()));
       }
     }
-    if (Collections.max(sequences) < 0 && !isExpectedInServer(replaced)) {
-      return start;
-    }
+    long missingSequence =
+        Collections.min(sequences) < 0 && isExpectedInServer(replaced) ? 0 : Long.MAX_VALUE;
+    sequences.replaceAll(sequence -> sequence < 0 ? missingSequence : sequence);
     List<VnodeProgress> limited = new ArrayList<>();
     for (int index = 0; index < start.size(); index++) {
       VnodeProgress entry = start.get(index);
-      long sequence = Math.min(entry.nextSequence(), Math.max(0, sequences.get(index)));
+      long sequence = Math.min(entry.nextSequence(), sequences.get(index));
       limited.add(new VnodeProgress(entry.vnode(), entry.epoch(), sequence));
     }
     return limited;
   }
 
   /**
-   * A replacement may start in an empty server at a new address. Once its own first claim is lost
-   * too, nothing shows that it did.
+   * A replacement may start in empty servers with a new list of addresses. Once its own first claim
+   * is lost too, nothing shows that it did.
    */
   private boolean isExpectedInServer(List<PredecessorSink> replaced) throws SinkException {
     if (!wasAccepted && !hasSameAddresses(replaced.getFirst())) {

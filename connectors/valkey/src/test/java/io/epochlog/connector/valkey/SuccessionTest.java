@@ -176,6 +176,20 @@ class SuccessionTest extends ValkeyFixture {
     assertThat(claimFromSequence(job, StoreIdentity.UNKNOWN, 1)).isOne();
   }
 
+  @Test
+  void startsAReplacementWithFewerShardsInAnEmptiedTarget() throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createShardedOptions(0, 1));
+    claimVnodes(job.createDriver(1)).addRow(2, "a", 1).commitRows();
+    try (Jedis client = server.openClient()) {
+      client.select(1);
+      client.del("card:a");
+    }
+
+    job.replaceSink(createShardedOptions(1), ReplacementKind.REPLACED);
+
+    assertThat(claimFromSequence(job, StoreIdentity.UNKNOWN, 1)).isOne();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"REPLACED", "REMOVED"})
   void stopsEveryShardOfASuccessorWithOtherShardsAtNewAddresses(ReplacementKind kind)
