@@ -1,6 +1,7 @@
 package io.epochlog.system.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -10,13 +11,18 @@ import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +34,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 class KafkaSinkModelIT {
   private static final int PARTITION_COUNT = 3;
+  private static final String CLIENT_ID = "epochlog";
 
   private enum Event {
     KILL_WORKER,
@@ -65,9 +72,68 @@ class KafkaSinkModelIT {
         writeRows.run();
         runEvent(event, mode, writeRows);
         writeRows.run();
-        checkRecords(event);
+        checkRecords(event.name());
       }
     }
+  }
+
+  @Test
+  void deliversEachChangeOnceAfterFaultsWithinATransaction() throws Exception {
+    random.setSeed(3 + Long.getLong("seedOffset", 0));
+    cluster.runCommand("job", "submit", writeJob("append", /* isUpdated= */ false));
+    try (EventWriter writer = new EventWriter(cluster)) {
+      Runnable writeRows = () -> log.writeEpochs(writer, /* retracts= */ true);
+      writeRows.run();
+      checkRecords("the start");
+
+      holdTransactionsOpen(writeRows);
+      for (int index = 0; index < 3; index++) {
+        EventWriter.crashNode(cluster, "worker-" + index);
+      }
+      checkRecords("a crash of the workers");
+
+      holdTransactionsOpen(writeRows);
+      AutoCloseable restorePoint = kafka.createRestorePoint();
+      writeRows.run();
+      checkRecords("a crash of the broker");
+
+      cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "changes");
+      restorePoint.close();
+      cluster.runCommand("sink", "rewind", TestCluster.JOB_NAME, "changes");
+      cluster.runCommand("sink", "resume", TestCluster.JOB_NAME, "changes");
+      writeRows.run();
+      checkRecords("a restore of open transactions");
+
+      topic.recreateTopic(PARTITION_COUNT);
+      writeRows.run();
+      cluster.waitForJob(
+          "the sink has stopped",
+          job -> job.getSinks(0).getLastError().contains("progress is missing"));
+      cluster.runCommand("sink", "rewind", TestCluster.JOB_NAME, "changes", "--trust-target");
+      checkRecords("--trust-target");
+    }
+  }
+
+  /** A broker takes the request that exceeds a quota, and then ignores that connection for long. */
+  private void holdTransactionsOpen(Runnable writeRows) throws Exception {
+    topic.setProduceQuota(CLIENT_ID, 1);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", topic.getServers()))) {
+      ListTransactionsOptions filter =
+          new ListTransactionsOptions()
+              .filterStates(List.of(TransactionState.ONGOING))
+              .filterOnDuration(1000);
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .pollInSameThread()
+          .pollDelay(Duration.ZERO)
+          .pollInterval(Duration.ofMillis(1200))
+          .until(
+              () -> {
+                writeRows.run();
+                return !admin.listTransactions(filter).all().get().isEmpty();
+              });
+    }
+    topic.setProduceQuota(CLIENT_ID, 1e12);
   }
 
   private void runEvent(Event event, String mode, Runnable writeRows) throws Exception {
@@ -89,10 +155,10 @@ class KafkaSinkModelIT {
         kafka.startBrokers();
       }
       case REWIND -> {
-        checkRecords(event);
+        checkRecords(event.name());
         AutoCloseable restorePoint = kafka.createRestorePoint();
         writeRows.run();
-        checkRecords(event);
+        checkRecords(event.name());
         cluster.runCommand("sink", "pause", TestCluster.JOB_NAME, "changes");
         restorePoint.close();
         cluster.runCommand("sink", "rewind", TestCluster.JOB_NAME, "changes");
@@ -104,7 +170,7 @@ class KafkaSinkModelIT {
     }
   }
 
-  private void checkRecords(Event event) throws Exception {
+  private void checkRecords(String event) throws Exception {
     cluster.waitForJob(
         "the sink has caught up at " + event,
         job -> job.getSinks(0).getCommittedRows() == log.getRows().size());

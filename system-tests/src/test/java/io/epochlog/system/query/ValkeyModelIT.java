@@ -17,6 +17,7 @@ import io.epochlog.system.query.RandomQueries.Query;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.ValkeyServer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,9 @@ class ValkeyModelIT {
     FAILOVER,
     FLUSH,
     REWIND,
-    UPDATE_JOB
+    UPDATE_JOB,
+    /** It is always the last. */
+    CUT_COMMITS
   }
 
   private record ModelSink(
@@ -60,6 +64,7 @@ class ValkeyModelIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
   private final List<ValkeyServer> servers = new ArrayList<>();
+  private final List<ScriptCutter> cutters = new ArrayList<>();
   private final List<ModelSink> sinks = new ArrayList<>();
   private final Random random = new Random();
   private final RandomEventLog log = new RandomEventLog(random);
@@ -68,8 +73,11 @@ class ValkeyModelIT {
   ValkeyModelIT() throws IOException {}
 
   @AfterEach
-  void stopServers() {
+  void stopServers() throws IOException {
     servers.forEach(ValkeyServer::close);
+    for (ScriptCutter cutter : cutters) {
+      cutter.close();
+    }
   }
 
   @ParameterizedTest
@@ -89,7 +97,7 @@ class ValkeyModelIT {
     }
     cluster.runCommand("job", "submit", writeJob(false));
     List<Event> events = new ArrayList<>(List.of(Event.values()));
-    Collections.shuffle(events, random);
+    Collections.shuffle(events.subList(0, events.size() - 1), random);
     try (EventWriter writer = new EventWriter(cluster)) {
       for (Event event : events) {
         runEvent(event, () -> log.writeEpochs(writer, retracts));
@@ -156,7 +164,35 @@ class ValkeyModelIT {
       case UPDATE_JOB ->
           assertThat(cluster.runCommand("job", "update", writeJob(true)))
               .contains("commit_interval");
+      case CUT_COMMITS -> cutCommits();
     }
+  }
+
+  /**
+   * Adds sinks for the whole log. They have so many groups that a commit takes several scripts,
+   * between which their connections end.
+   */
+  private void cutCommits() throws IOException {
+    for (int index = 0; index < servers.size(); index++) {
+      ScriptCutter cutter = new ScriptCutter(servers.get(index).getPort());
+      cutters.add(cutter);
+      for (String groups : List.of("tiny, hour, status", "card, status")) {
+        String sql = "SELECT " + groups + ", count(*)%s AS row_count FROM %s GROUP BY " + groups;
+        Query query =
+            new Query(
+                sql.formatted("", "log"),
+                sql.formatted(" FILTER (WHERE is_live)", QueryOracle.ADDED_ROWS));
+        addSink(List.of(index), "retractions: check", () -> query);
+        Path file =
+            Files.writeString(
+                directory.resolve("sink.yaml"),
+                formatSink(sinks.getLast(), /* isUpdated= */ false, _ -> cutter.getUrl()));
+        cluster.runCommand(
+            "sink", "add", TestCluster.JOB_NAME, file.toString(), "--from", "retained");
+      }
+    }
+    waitForSinks(Event.CUT_COMMITS);
+    assertThat(cutters).allMatch(cutter -> cutter.getCutCount() > 2);
   }
 
   private void restartNode(String nodeId, Runnable writeRows) throws IOException {
@@ -250,18 +286,21 @@ class ValkeyModelIT {
   private String writeJob(boolean isUpdated) throws IOException {
     List<String> entries =
         sinks.stream()
-            .map(
-                sink ->
-                    "{name: %1$s, key_prefix: '%1$s:', type: valkey, url: %2$s, %3$s, commit_interval: %4$s, query: \"%5$s\"}"
-                        .formatted(
-                            sink.name,
-                            sink.serverIndexes.stream()
-                                .map(index -> "'" + servers.get(index).getUrl() + "'")
-                                .toList(),
-                            sink.option,
-                            isUpdated ? "50ms" : "0s",
-                            sink.query.sql().replace("\\", "\\\\")))
+            .map(sink -> formatSink(sink, isUpdated, index -> servers.get(index).getUrl()))
             .toList();
     return EventWriter.writeJobFile(cluster, entries, isUpdated ? List.of("added") : List.of());
+  }
+
+  private static String formatSink(
+      ModelSink sink, boolean isUpdated, IntFunction<String> urlByServerIndex) {
+    return "{name: %1$s, key_prefix: '%1$s:', type: valkey, url: %2$s, %3$s, commit_interval: %4$s, query: \"%5$s\"}"
+        .formatted(
+            sink.name,
+            sink.serverIndexes.stream()
+                .map(index -> "'" + urlByServerIndex.apply(index) + "'")
+                .toList(),
+            sink.option,
+            isUpdated ? "50ms" : "0s",
+            sink.query.sql().replace("\\", "\\\\"));
   }
 }

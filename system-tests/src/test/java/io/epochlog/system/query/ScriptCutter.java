@@ -1,0 +1,122 @@
+package io.epochlog.system.query;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A loopback proxy of a Valkey server that closes each connection at its second commit script. It
+ * loses that script and its reply in turn.
+ */
+final class ScriptCutter implements AutoCloseable {
+  /** The argument that only a commit script has. */
+  private static final List<String> MODE_ARGUMENTS = List.of("merge", "upsert");
+
+  private final ServerSocket listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
+  private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+  private final AtomicInteger cutCount = new AtomicInteger();
+  private final int serverPort;
+
+  ScriptCutter(int serverPort) throws IOException {
+    this.serverPort = serverPort;
+    Thread.startVirtualThread(this::acceptConnections);
+  }
+
+  String getUrl() {
+    return "redis://127.0.0.1:" + listener.getLocalPort();
+  }
+
+  int getCutCount() {
+    return cutCount.get();
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  private void acceptConnections() {
+    try {
+      while (true) {
+        Socket client = listener.accept();
+        sockets.add(client);
+        Thread.startVirtualThread(() -> forwardCommands(client));
+      }
+    } catch (IOException _) {
+      // The proxy is closed.
+    }
+  }
+
+  private void forwardCommands(Socket client) {
+    try (client;
+        Socket server = new Socket(InetAddress.getLoopbackAddress(), serverPort)) {
+      client.setTcpNoDelay(true);
+      server.setTcpNoDelay(true);
+      Thread.startVirtualThread(() -> forwardReplies(server, client));
+      InputStream input = new BufferedInputStream(client.getInputStream());
+      for (int scriptCount = 0; ; ) {
+        ByteArrayOutputStream command = new ByteArrayOutputStream();
+        if (readCommand(input, command) && ++scriptCount == 2) {
+          client.close();
+          if (cutCount.incrementAndGet() % 2 == 0) {
+            command.writeTo(server.getOutputStream());
+          }
+          return;
+        }
+        command.writeTo(server.getOutputStream());
+      }
+    } catch (IOException _) {
+      // The proxy or a peer has closed a socket.
+    }
+  }
+
+  private static void forwardReplies(Socket server, Socket client) {
+    try (client) {
+      server.getInputStream().transferTo(client.getOutputStream());
+    } catch (IOException _) {
+      // The proxy or a peer has closed a socket.
+    }
+  }
+
+  /** Copies one array of strings, and returns whether it calls a commit script by its digest. */
+  private static boolean readCommand(InputStream input, ByteArrayOutputStream command)
+      throws IOException {
+    boolean isScript = false;
+    boolean hasMode = false;
+    for (int remainingCount = readLength(input, command); remainingCount > 0; remainingCount--) {
+      byte[] bytes = input.readNBytes(readLength(input, command) + "\r\n".length());
+      command.writeBytes(bytes);
+      String argument = new String(bytes, ISO_8859_1).strip();
+      isScript |= argument.equals("EVALSHA");
+      hasMode |= MODE_ARGUMENTS.contains(argument);
+    }
+    return isScript && hasMode;
+  }
+
+  private static int readLength(InputStream input, ByteArrayOutputStream command)
+      throws IOException {
+    StringBuilder line = new StringBuilder();
+    for (int next = 0; next != '\n'; ) {
+      next = input.read();
+      if (next < 0) {
+        throw new EOFException();
+      }
+      command.write(next);
+      line.append((char) next);
+    }
+    return Integer.parseInt(line.substring(1).strip());
+  }
+}
