@@ -4,8 +4,8 @@
 
 **Cause.** The check of markers covered only the target. The next abort of the same producer could also have aborted committed progress.
 
-**Fix.** The check includes the progress topic, after each commit and at each claim.
+**Fix.** The check includes the progress topic, after each commit and at each claim. The claim [writes a missing marker](sink-omitted-marker-stops.md).
 
 **Cost.** One more partition in an existing call. Not measured.
 
-**Test.** `KafkaSinkFaultTest.stopsOnlyIfARestartHasLostCommittedRecords`
+**Test.** `KafkaSinkFaultTest.writesAMissingMarkerWithTheResultOfTheOtherPartitions`

@@ -6,7 +6,9 @@
 
 **Fix.** After an expiry the next connection asks for twice the timeout. If the brokers refuse that, it halves the increase until they accept. The error names the timeout, and the settings to raise beyond the brokers' limit.
 
-**Not chosen.** Always asking for 15 minutes fails on brokers with a lower limit, and lengthens every wait for a crashed worker.
+**Failed attempt.** With the doubling alone, the tester's case was still in its second attempt after 170 s. The first even ran to its end, because `send` reports an expired transaction only to the callback. Now a failed send ends the transaction at once, and a sink with `rows_per_second` starts with 15 minutes.
+
+**Not chosen.** Always asking for 15 minutes would lengthen the consumers' wait for every crashed worker without a successor.
 
 **Cost.** The expired attempts leave aborted records. After a crash within a long transaction, consumers wait for the successor or the longer timeout.
 

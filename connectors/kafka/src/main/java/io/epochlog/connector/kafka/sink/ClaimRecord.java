@@ -25,6 +25,11 @@ record ClaimRecord(SinkId sinkId, long generation, VnodeRange vnodes, String tra
             .formatted(sinkId, generation, vnodes.start(), vnodes.end(), transactionalId);
   }
 
+  /** Returns the end of the keys of the connection's progress. */
+  String formatRange() {
+    return "%s/%s/%s".formatted(sinkId, vnodes.start(), vnodes.end());
+  }
+
   boolean overlapsClaim(ClaimRecord other) {
     return sinkId.equals(other.sinkId) && vnodes.overlaps(other.vnodes);
   }

@@ -86,7 +86,13 @@ final class KafkaSinkConnection implements SinkConnection {
     RecordWriter.Encoders encoders = RecordWriter.Encoders.createEncoders(options);
 
     TransactionTimeout.TimedProducer timed =
-        transactionTimeout.startProducer(clients, transactionalId);
+        transactionTimeout.startProducer(
+            clients,
+            transactionalId,
+            claim
+                .ownershipContext()
+                .filter(context -> context.sink().getRowsPerSecond() > 0)
+                .isPresent());
     ClaimRecord record =
         new ClaimRecord(
             claim.sinkId(), claim.generation().value(), claim.vnodes(), transactionalId);
@@ -94,8 +100,7 @@ final class KafkaSinkConnection implements SinkConnection {
         new ProgressTopic(options, clients, record, timed.producer(), target.topicId());
     List<SinkId> predecessorIds =
         claim.predecessors().stream().map(PredecessorSink::sinkId).toList();
-    ProgressRecords stored =
-        progressTopic.claimVnodes(new ProducerFencing(topics, clients), predecessorIds);
+    ProgressRecords stored = progressTopic.claimVnodes(topics, predecessorIds);
     positions.addStoredPositions(
         Stream.concat(Stream.of(claim.sinkId()), predecessorIds.stream().filter(claim::hasReplaced))
             .flatMap(sinkId -> stored.streamPositions(target.topicId(), sinkId))
@@ -217,8 +222,11 @@ final class KafkaSinkConnection implements SinkConnection {
       throws IOException, ExecutionException, InterruptedException, SinkException {
     Session opened = beginTransaction();
     // Other claims wait while the progress record is uncommitted, so it follows the rows.
+    Map<Integer, Long> endOffsets = opened.writer.flushRecords();
     opened.progressTopic.writeProgress(
-        progress, opened.positions.addTransaction(opened.writer.flushRecords()));
+        progress,
+        new PositionsRecord(
+            transactionalId, opened.positions.addTransaction(endOffsets), endOffsets.keySet()));
     checkTopicIds();
     opened.timedProducer.producer().commitTransaction();
     transactionAge.reset();
@@ -234,10 +242,9 @@ final class KafkaSinkConnection implements SinkConnection {
     }
   }
 
-  private void requireMarkers() throws ExecutionException, InterruptedException, SinkException {
-    new ProducerFencing(requireNonNull(session).topics, clients)
-        .waitForMarkers(List.of(transactionalId))
-        .requireNone();
+  private void requireMarkers()
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    new ProducerFencing(requireNonNull(session).topics, clients).waitForMarkers(transactionalId);
   }
 
   /** A new progress topic lacks this connection's claim record, so no successor would fence it. */

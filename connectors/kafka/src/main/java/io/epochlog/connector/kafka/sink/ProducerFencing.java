@@ -1,36 +1,34 @@
 package io.epochlog.connector.kafka.sink;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.kafka.common.TransactionMarkers;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 
-/** Ends the transactions of producers, and checks that both topics have their markers. */
+/**
+ * Ends the transactions of producers, and checks that both topics have their markers. Kafka omits
+ * the marker of a partition without a leader (KAFKA-20734). That hides all later records, and the
+ * producer's next marker could abort committed ones.
+ */
 record ProducerFencing(SinkTopics topics, SinkClients clients) {
-  /** The partitions in which the ended transaction of each transactional id is still open. */
-  record MissingMarkers(SetMultimap<String, TopicPartition> partitionsById) {
-    void requireNone() throws SinkException {
-      if (!partitionsById.isEmpty()) {
-        throw new SinkException(
-            SinkException.Kind.REJECTED,
-            "partitions %s lack the marker of an ended transaction, which hides their later records; if kafka-transactions.sh find-hanging lists it, add a sink for a new topic and progress topic with --from retained, and remove this one; aborting the transaction can lose or double committed records"
-                .formatted(Set.copyOf(partitionsById.values())),
-            null);
-      }
-    }
-  }
-
-  /** One call for several ids would back off exponentially between them, even after a success. */
-  void fenceProducers(List<String> transactionalIds)
-      throws ExecutionException, InterruptedException {
+  /**
+   * Returns by transactional id the partitions that lack a marker. A fencing succeeds only after
+   * the coordinator has written every marker that it is going to.
+   */
+  Table<String, TopicPartition, ProducerState> fenceProducers(List<String> transactionalIds)
+      throws ExecutionException, InterruptedException, SinkException {
+    // One call for several ids would back off exponentially between them, even after a success.
     List<KafkaFuture<Void>> results =
         transactionalIds.stream()
             .map(id -> topics.admin().fenceProducers(List.of(id)).all())
@@ -39,52 +37,58 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
       clients.reportStep("fencing its earlier transactional ids");
       result.get();
     }
+    clients.reportStep("checking the markers of its earlier transactions");
+    return findOpenTransactions(describeTransactions(transactionalIds), listPartitions());
   }
 
-  /**
-   * Waits up to the sink's timeout for the markers of the ended transactions of {@code
-   * transactionalIds}. Kafka omits the marker of a partition without a leader (KAFKA-20734). That
-   * hides all later records, and the producer's next marker could abort committed ones.
-   */
-  MissingMarkers waitForMarkers(List<String> transactionalIds)
-      throws ExecutionException, InterruptedException, SinkException {
-    String step = "waiting for the markers of ended transactions";
-    clients.reportStep(step);
-    Map<Long, String> idsByProducerId = new HashMap<>();
-    topics
-        .admin()
-        .describeTransactions(transactionalIds)
-        .all()
-        .get()
-        .forEach((id, transaction) -> idsByProducerId.put(transaction.producerId(), id));
-    List<TopicPartition> partitions = new ArrayList<>(topics.listTargetPartitions());
-    partitions.add(new TopicPartition(topics.options().progressTopic(), 0));
+  /** Waits for the markers of the committed transaction of {@code transactionalId}. */
+  void waitForMarkers(String transactionalId)
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    List<TopicPartition> partitions = listPartitions();
     long startNanos = System.nanoTime();
     for (long delayMillis = 2; ; delayMillis = Math.min(2 * delayMillis, 500)) {
-      clients.reportStep(step);
-      // Markers cannot arrive while a leader is unavailable, so a slow answer does not end the
-      // wait.
-      boolean isLastAttempt = System.nanoTime() - startNanos > clients.getTimeout().toNanos();
-      SetMultimap<String, TopicPartition> open = findOpenTransactions(partitions, idsByProducerId);
-      if (open.isEmpty() || isLastAttempt) {
-        return new MissingMarkers(open);
+      Map<String, TransactionDescription> transactions =
+          describeTransactions(List.of(transactionalId));
+      var open = findOpenTransactions(transactions, partitions);
+      if (open.isEmpty()) {
+        return;
+      }
+      if (transactions.values().stream()
+              .noneMatch(transaction -> transaction.state() == TransactionState.PREPARE_COMMIT)
+          || System.nanoTime() - startNanos > clients.getTimeout().toNanos()) {
+        throw new IOException(
+            "partitions %s lack the marker of the last transaction, which the next claim writes"
+                .formatted(open.columnKeySet()));
       }
       Thread.sleep(delayMillis);
     }
   }
 
-  private SetMultimap<String, TopicPartition> findOpenTransactions(
-      List<TopicPartition> partitions, Map<Long, String> idsByProducerId)
+  private Map<String, TransactionDescription> describeTransactions(List<String> transactionalIds)
       throws ExecutionException, InterruptedException {
-    SetMultimap<String, TopicPartition> partitionsById = HashMultimap.create();
-    for (var entry : topics.admin().describeProducers(partitions).all().get().entrySet()) {
-      for (ProducerState producer : entry.getValue().activeProducers()) {
-        String id = idsByProducerId.get(producer.producerId());
-        if (id != null && producer.currentTransactionStartOffset().isPresent()) {
-          partitionsById.put(id, entry.getKey());
-        }
+    return topics.admin().describeTransactions(transactionalIds).all().get();
+  }
+
+  private List<TopicPartition> listPartitions()
+      throws ExecutionException, InterruptedException, SinkException {
+    List<TopicPartition> partitions = new ArrayList<>(topics.listTargetPartitions());
+    partitions.add(new TopicPartition(topics.options().progressTopic(), 0));
+    return partitions;
+  }
+
+  private Table<String, TopicPartition, ProducerState> findOpenTransactions(
+      Map<String, TransactionDescription> transactions, List<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
+    Map<Long, String> idsByProducerId = new HashMap<>();
+    transactions.forEach((id, transaction) -> idsByProducerId.put(transaction.producerId(), id));
+    Table<String, TopicPartition, ProducerState> open = HashBasedTable.create();
+    for (var entry :
+        TransactionMarkers.listOpenTransactions(topics.admin(), partitions).entries()) {
+      String id = idsByProducerId.get(entry.getValue().producerId());
+      if (id != null) {
+        open.put(id, entry.getKey(), entry.getValue());
       }
     }
-    return partitionsById;
+    return open;
   }
 }

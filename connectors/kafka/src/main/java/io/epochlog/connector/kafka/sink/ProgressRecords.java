@@ -20,15 +20,23 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a progress topic. The keys of a target's records have its id, so a target that is
  * created again has none.
  *
- * @param valuesByKey each key's last value, in offset order
+ * @param entriesByKey each key's last record, in offset order
  */
-record ProgressRecords(Map<String, byte[]> valuesByKey) {
+record ProgressRecords(Map<String, Entry> entriesByKey) {
+  /** Unlike one of release 0.4.0, a connection with this claim writes a {@link PositionsRecord}. */
+  static final byte CLAIM_VERSION = 1;
+
   private static final int VNODE_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+  /** The last record of a key. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Entry(String key, long offset, byte[] value) {}
 
   /**
    * Includes fetched records after {@code endOffset}, because compaction may have removed the ones
@@ -43,7 +51,7 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
     clients.reportStep(step);
     consumer.assign(List.of(partition));
     consumer.seekToBeginning(List.of(partition));
-    Map<String, byte[]> valuesByKey = new LinkedHashMap<>();
+    Map<String, Entry> entriesByKey = new LinkedHashMap<>();
     long lastAdvanceNanos = System.nanoTime();
     for (long position = consumer.position(partition);
         position < endOffset;
@@ -51,9 +59,9 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
       // Under a quota, a broker delays one fetch by many seconds.
       clients.reportStep(step);
       for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofMillis(100))) {
-        valuesByKey.remove(record.key());
-        if (record.value() != null) {
-          valuesByKey.put(record.key(), record.value());
+        entriesByKey.remove(record.key());
+        if (record.key() != null && record.value() != null) {
+          entriesByKey.put(record.key(), new Entry(record.key(), record.offset(), record.value()));
         }
       }
       if (consumer.position(partition) > position) {
@@ -64,7 +72,7 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
                 .formatted(partition.topic(), position));
       }
     }
-    return new ProgressRecords(valuesByKey);
+    return new ProgressRecords(entriesByKey);
   }
 
   static String formatProgressPrefix(Uuid targetId) {
@@ -92,7 +100,7 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
 
   List<ClaimRecord> listClaims() {
     return streamEntries(ClaimRecord.KEY_PREFIX)
-        .map(entry -> ClaimRecord.parseKey(entry.getKey()))
+        .map(entry -> ClaimRecord.parseKey(entry.key))
         .toList();
   }
 
@@ -100,7 +108,7 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
   Map<Integer, VnodeProgress> getProgress(Uuid targetId, SinkId sinkId) {
     Map<Integer, VnodeProgress> progress = new HashMap<>();
     streamEntries(formatProgressPrefix(targetId) + sinkId + "/")
-        .flatMap(entry -> decodeProgress(entry.getValue()).stream())
+        .flatMap(entry -> decodeProgress(entry.value).stream())
         .forEach(entry -> progress.put(entry.vnode(), entry));
     return progress;
   }
@@ -108,14 +116,26 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
   /** Returns the last positions of each vnode range that the sink has had. */
   Stream<Map<Integer, TargetPosition>> streamPositions(Uuid targetId, SinkId sinkId) {
     return streamEntries(formatPositionsPrefix(targetId) + sinkId + "/")
-        .map(entry -> TargetPosition.decodePositions(entry.getValue()));
+        .map(entry -> PositionsRecord.decodeValue(entry.value).positionsByPartition());
+  }
+
+  boolean hasPositionRecords(ClaimRecord claim) {
+    Entry entry = entriesByKey.get(claim.formatKey());
+    return entry != null && entry.value.length > 0;
+  }
+
+  /**
+   * Returns the last {@link PositionsRecord} of any connection with the vnodes of {@code claim}.
+   */
+  @Nullable Entry findPositionsEntry(Uuid targetId, ClaimRecord claim) {
+    return entriesByKey.get(formatPositionsPrefix(targetId) + claim.formatRange());
   }
 
   /** Returns the first partition count that any connection has recorded for the target. */
   Optional<Integer> findPartitionCount(Uuid targetId) {
     return streamEntries(formatPartitionCountPrefix(targetId))
         .findFirst()
-        .map(entry -> Ints.fromByteArray(entry.getValue()));
+        .map(entry -> Ints.fromByteArray(entry.value));
   }
 
   /** Returns the sinks that have committed rows. A claim alone stores epoch 0. */
@@ -123,15 +143,14 @@ record ProgressRecords(Map<String, byte[]> valuesByKey) {
     return streamEntries(formatProgressPrefix(targetId))
         .filter(
             entry ->
-                decodeProgress(entry.getValue()).stream()
+                decodeProgress(entry.value).stream()
                     .anyMatch(progress -> progress.epoch().value() > 0))
-        .map(entry -> SinkId.parse(entry.getKey().split("/", 4)[2]))
+        .map(entry -> SinkId.parse(entry.key.split("/", 4)[2]))
         .collect(Collectors.toSet());
   }
 
-  private Stream<Map.Entry<String, byte[]>> streamEntries(String keyPrefix) {
-    return valuesByKey.entrySet().stream()
-        .filter(entry -> entry.getKey() != null && entry.getKey().startsWith(keyPrefix));
+  private Stream<Entry> streamEntries(String keyPrefix) {
+    return entriesByKey.values().stream().filter(entry -> entry.key.startsWith(keyPrefix));
   }
 
   private static List<VnodeProgress> decodeProgress(byte[] value) {

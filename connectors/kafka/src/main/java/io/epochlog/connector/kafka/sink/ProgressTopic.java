@@ -1,8 +1,10 @@
 package io.epochlog.connector.kafka.sink;
 
+import com.google.common.collect.Table;
 import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.connector.kafka.common.TransactionMarkers;
 import io.epochlog.core.id.SinkId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -10,9 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -56,9 +58,9 @@ final class ProgressTopic {
   }
 
   /** Fences the earlier writers of the vnodes, and then reads what they have committed. */
-  ProgressRecords claimVnodes(ProducerFencing fencing, List<SinkId> predecessorIds)
+  ProgressRecords claimVnodes(SinkTopics topics, List<SinkId> predecessorIds)
       throws IOException, ExecutionException, InterruptedException, SinkException {
-    long offset = commitRecord(claim.formatKey(), new byte[0]);
+    long offset = commitRecord(claim.formatKey(), new byte[] {ProgressRecords.CLAIM_VERSION});
     List<ClaimRecord> claims =
         ProgressRecords.readRecords(clients, uncommittedConsumer, partition, offset)
             .listClaims()
@@ -77,15 +79,17 @@ final class ProgressTopic {
         fencedIds.add(other.transactionalId());
       }
     }
-    fencing.fenceProducers(fencedIds);
-    ProducerFencing.MissingMarkers missing = fencing.waitForMarkers(fencedIds);
+    Table<String, TopicPartition, ProducerState> open =
+        new ProducerFencing(topics, clients).fenceProducers(fencedIds);
     // A claim that fails later must not add to the work of the next one.
     deleteClaims(
         claims.stream()
             .filter(other -> other.isSuperseded(claim, claims))
-            .filter(other -> !missing.partitionsById().containsKey(other.transactionalId()))
+            .filter(other -> !open.containsRow(other.transactionalId()))
             .toList());
-    missing.requireNone();
+    if (!open.isEmpty()) {
+      writeMissingMarkers(topics, claims, open);
+    }
     return readCommittedRecords();
   }
 
@@ -105,14 +109,12 @@ final class ProgressTopic {
   }
 
   /** Adds the progress of all claimed vnodes to the open transaction, and waits for the broker. */
-  void writeProgress(List<VnodeProgress> progress, Map<Integer, TargetPosition> positions)
+  void writeProgress(List<VnodeProgress> progress, PositionsRecord positions)
       throws ExecutionException, InterruptedException {
-    String suffix =
-        "%s/%s/%s".formatted(claim.sinkId(), claim.vnodes().start(), claim.vnodes().end());
+    String suffix = claim.formatRange();
     var _ =
         sendRecord(
-            ProgressRecords.formatPositionsPrefix(targetId) + suffix,
-            TargetPosition.encodePositions(positions));
+            ProgressRecords.formatPositionsPrefix(targetId) + suffix, positions.encodeValue());
     lastValue = ProgressRecords.encodeProgress(progress);
     Future<RecordMetadata> metadata =
         sendRecord(ProgressRecords.formatProgressPrefix(targetId) + suffix, lastValue);
@@ -129,6 +131,24 @@ final class ProgressTopic {
     return uncommittedConsumer.poll(clients.getTimeout()).records(partition).stream()
         .limit(1)
         .anyMatch(record -> Arrays.equals(record.value(), lastValue));
+  }
+
+  private void writeMissingMarkers(
+      SinkTopics topics,
+      List<ClaimRecord> claims,
+      Table<String, TopicPartition, ProducerState> open)
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    ProgressRecords records =
+        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, fetchEndOffset());
+    try (TransactionMarkers markers =
+        new TransactionMarkers(topics.options().client(), topics.admin(), clients.getTimeout())) {
+      MarkerRepair repair = new MarkerRepair(topics.options(), clients, markers, targetId, records);
+      for (ClaimRecord other : claims) {
+        if (open.containsRow(other.transactionalId())) {
+          repair.endTransaction(other, open.row(other.transactionalId()));
+        }
+      }
+    }
   }
 
   private void deleteClaims(List<ClaimRecord> claims) {

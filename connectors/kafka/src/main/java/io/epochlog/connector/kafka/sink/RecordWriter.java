@@ -12,11 +12,13 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,9 @@ final class RecordWriter implements Closeable {
   /** By partition, the offset after the transaction's last acknowledged record, or 0. */
   private final AtomicLongArray endOffsets;
 
+  /** The producer reports a failed send only to its callback, and at the commit. */
+  private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
+
   RecordWriter(
       String topic, Encoders encoders, KafkaProducer<byte[], byte[]> producer, int partitionCount) {
     this.topic = topic;
@@ -60,6 +65,7 @@ final class RecordWriter implements Closeable {
   }
 
   void writeRows(RowBatch rows) throws IOException, SinkException {
+    checkSends();
     RowEncoder keyEncoder = encoders.key();
     for (int row = 0; row < rows.getRowCount(); row++) {
       boolean isRetraction = Operation.isRetraction(rows.getOperationCodes()[row]);
@@ -87,6 +93,7 @@ final class RecordWriter implements Closeable {
   Map<Integer, Long> flushRecords() throws IOException {
     updateFilter.flushRows();
     producer.flush();
+    checkSends();
     Map<Integer, Long> offsetsByPartition = new HashMap<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       long endOffset = endOffsets.getAndSet(partition, 0);
@@ -118,6 +125,15 @@ final class RecordWriter implements Closeable {
   private void recordOffset(RecordMetadata metadata, @Nullable Exception failure) {
     if (failure == null) {
       endOffsets.accumulateAndGet(metadata.partition(), metadata.offset() + 1, Math::max);
+    } else {
+      firstFailure.compareAndSet(null, failure);
+    }
+  }
+
+  private void checkSends() {
+    Exception failure = firstFailure.get();
+    if (failure != null) {
+      throw new KafkaException(failure);
     }
   }
 

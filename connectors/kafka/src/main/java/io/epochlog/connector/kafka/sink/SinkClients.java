@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
@@ -68,14 +69,10 @@ final class SinkClients implements AutoCloseable {
     stepListener.accept("%s (Kafka at %s)".formatted(step, options.client().servers()));
   }
 
-  int getConfiguredTransactionTimeoutMillis() throws IOException {
+  Optional<Integer> findConfiguredTransactionTimeoutMillis() throws IOException {
     String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
-    return (Integer)
-        ConfigDef.parseType(
-            name,
-            loadProperties()
-                .getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name)),
-            ConfigDef.Type.INT);
+    return Optional.ofNullable(loadProperties().get(name))
+        .map(value -> (Integer) ConfigDef.parseType(name, value, ConfigDef.Type.INT));
   }
 
   Admin createAdmin() throws IOException {

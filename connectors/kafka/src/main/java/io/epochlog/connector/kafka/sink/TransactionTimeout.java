@@ -2,6 +2,7 @@ package io.epochlog.connector.kafka.sink;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.protocol.Errors;
@@ -12,6 +13,12 @@ import org.apache.kafka.common.protocol.Errors;
  * brokers' limit. Thread-safe.
  */
 final class TransactionTimeout {
+  /** Kafka's default for a producer. */
+  private static final int DEFAULT_MILLIS = 60_000;
+
+  /** Kafka's default for the brokers' limit. */
+  private static final int RATE_LIMITED_MILLIS = 900_000;
+
   private static final int MIN_INCREASE_MILLIS = 1000;
 
   /** The timeout with which the last transaction has expired, or 0. */
@@ -20,10 +27,19 @@ final class TransactionTimeout {
   /** A producer with an initialized transactional id. */
   record TimedProducer(KafkaProducer<byte[], byte[]> producer, Duration timeout) {}
 
-  TimedProducer startProducer(SinkClients clients, String transactionalId) throws IOException {
-    int configuredMillis = clients.getConfiguredTransactionTimeoutMillis();
+  /**
+   * Initializes {@code transactionalId}. If {@code isRateLimited}, transactions are slow by design,
+   * so the first one gets a long timeout unless the user has set one.
+   */
+  TimedProducer startProducer(SinkClients clients, String transactionalId, boolean isRateLimited)
+      throws IOException {
+    Optional<Integer> configured = clients.findConfiguredTransactionTimeoutMillis();
+    int configuredMillis = configured.orElse(DEFAULT_MILLIS);
     int acceptedMillis = Math.max(configuredMillis, expiredMillis);
     int increaseMillis = Math.min(expiredMillis, Integer.MAX_VALUE - acceptedMillis);
+    if (isRateLimited && configured.isEmpty()) {
+      increaseMillis = Math.max(increaseMillis, RATE_LIMITED_MILLIS - acceptedMillis);
+    }
     while (true) {
       clients.reportStep(
           "initializing its transactional id, for which the brokers need the topic __transaction_state"

@@ -77,6 +77,11 @@ public final class TopicAdmin implements AutoCloseable {
     }
   }
 
+  /** Returns the client, which closes with this object. */
+  public Admin getClient() {
+    return client;
+  }
+
   /** Describes whichever topic has the name now. */
   TopicDescription describeTopic() {
     var topics = waitForResult(client.describeTopics(List.of(options.topic())).allTopicNames());

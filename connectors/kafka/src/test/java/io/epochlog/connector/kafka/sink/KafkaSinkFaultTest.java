@@ -19,6 +19,7 @@ import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +30,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.assertj.core.api.AbstractStringAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -38,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The sink on a broker that loses data, and after many failed or slow attempts. */
 @Tag("server")
@@ -45,6 +55,9 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class KafkaSinkFaultTest {
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
+  private static final String SASL_LISTENER = "SASL_PLAINTEXT";
+  private static final String LOGIN_MODULE =
+      "org.apache.kafka.common.security.plain.PlainLoginModule required";
   private static final int MAX_TRANSACTION_MILLIS = 90_000;
 
   @AutoClose private static KafkaCluster cluster;
@@ -64,8 +77,16 @@ class KafkaSinkFaultTest {
         KafkaCluster.startNew(
             Path.of(System.getProperty("java.io.tmpdir")),
             KafkaCluster.Options.createForTests(
-                List.of(),
+                List.of(SASL_LISTENER),
                 Map.of(
+                    "sasl.enabled.mechanisms",
+                    "PLAIN",
+                    "listener.name.sasl_plaintext.plain.sasl.jaas.config",
+                    LOGIN_MODULE + " user_sink=\"secret\";",
+                    "authorizer.class.name",
+                    "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                    "super.users",
+                    "User:ANONYMOUS",
                     "transaction.abort.timed.out.transaction.cleanup.interval.ms",
                     "100",
                     "transaction.max.timeout.ms",
@@ -86,19 +107,16 @@ class KafkaSinkFaultTest {
     Target truncated = createTarget();
     Target refilled = createTarget();
     Target interrupted = createTarget();
-    Target withoutProgressMarker = createTarget();
     SinkDriver intactDriver = commitTwoRows(intact);
     SinkDriver truncatedDriver = commitTwoRows(truncated);
     SinkDriver refilledDriver = commitTwoRows(refilled);
     SinkDriver interruptedDriver = commitTwoRows(interrupted).addRow(0, 3, "c").writeRows();
     waitForBatchCount(interrupted.topic, 5);
-    commitTwoRows(withoutProgressMarker);
 
     cluster.killBrokers();
     removeLastBatches(truncated.topic, 2);
     removeLastBatches(refilled.topic, 2);
     removeLastBatches(interrupted.topic, 1);
-    removeLastBatches(withoutProgressMarker.progress, 1);
     cluster.startBrokers();
     refilled.topic.sendValues(0, Collections.nCopies(10, "other"));
 
@@ -115,9 +133,57 @@ class KafkaSinkFaultTest {
 
     assertThatExceptionOfType(SinkException.class).isThrownBy(interruptedDriver::commitRows);
     assertThat(openDriver(interrupted.createSink()).getCommittedRowCount()).isEqualTo(2);
+  }
 
-    assertFailure(Kind.REJECTED, () -> openDriver(withoutProgressMarker.createSink()))
-        .contains(withoutProgressMarker.progress.getName() + "-0", "lack the marker");
+  /** A marker that a restart has lost looks like one that Kafka has omitted. */
+  @Test
+  void writesAMissingMarkerWithTheResultOfTheOtherPartitions(@TempDir Path directory)
+      throws Exception {
+    Target restricted = createRestrictedTarget(directory);
+    Target withoutTargetMarker = createTarget();
+    Target withoutProgressMarker = createTarget();
+    Target withoutAnyMarker = createTarget();
+    Target withoutAbortMarker = createTarget();
+    Target earlierRelease = createTarget();
+    SinkDriver running = commitTwoRows(withoutTargetMarker);
+    for (Target target :
+        List.of(withoutProgressMarker, withoutAnyMarker, earlierRelease, restricted)) {
+      commitTwoRows(target);
+    }
+    commitTwoRows(withoutAbortMarker).addRow(0, 3, "aborted").writeRows();
+    waitForBatchCount(withoutAbortMarker.topic, 5);
+    abortOpenTransactions(withoutAbortMarker);
+    String claimKey = earlierRelease.progress.readRecords().getFirst().key();
+    earlierRelease.progress.sendRecords(
+        List.of(earlierRelease.progress.createRecord(0, claimKey, "")));
+
+    cluster.killBrokers();
+    for (Target target :
+        List.of(
+            withoutTargetMarker,
+            withoutAnyMarker,
+            withoutAbortMarker,
+            earlierRelease,
+            restricted)) {
+      removeLastBatches(target.topic, 1);
+    }
+    removeLastBatches(withoutProgressMarker.progress, 1);
+    removeLastBatches(withoutAnyMarker.progress, 1);
+    cluster.startBrokers();
+
+    assertFailure(Kind.RETRYABLE, running.addRow(0, 3, "c")::commitRows)
+        .contains("lack the marker");
+    running.close();
+    assertContinuesAfter(withoutTargetMarker, 1, 2);
+    assertContinuesAfter(withoutProgressMarker, 1, 2);
+    assertContinuesAfter(withoutAnyMarker, 1);
+    assertContinuesAfter(withoutAbortMarker, 1, 2);
+    assertFailure(Kind.REJECTED, () -> openDriver(earlierRelease.createSink()))
+        .contains("do not show whether it has committed");
+    assertFailure(Kind.REJECTED, () -> openDriver(restricted.createSink()))
+        .contains("Alter on the cluster");
+    grantOperations(ResourceType.CLUSTER, "kafka-cluster", AclOperation.ALTER);
+    assertContinuesAfter(restricted, 1, 2);
   }
 
   @Test
@@ -185,13 +251,16 @@ class KafkaSinkFaultTest {
         new SinkClients(
             KafkaSinkOptions.parseOptions(createTarget().options, SinkContract.SCHEMA))) {
       timeout.recordExpiry(Duration.ofSeconds(60));
-      assertThat(timeout.startProducer(clients, "slow").timeout())
+      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ false).timeout())
           .hasMillis(MAX_TRANSACTION_MILLIS);
       timeout.recordExpiry(Duration.ofMillis(MAX_TRANSACTION_MILLIS));
-      assertThat(timeout.startProducer(clients, "slow").timeout())
+      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ false).timeout())
           .hasMillis(MAX_TRANSACTION_MILLIS);
       timeout.recordCommit();
-      assertThat(timeout.startProducer(clients, "slow").timeout()).hasSeconds(60);
+      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ false).timeout())
+          .hasSeconds(60);
+      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ true).timeout())
+          .isBetween(Duration.ofSeconds(75), Duration.ofMillis(MAX_TRANSACTION_MILLIS));
     }
   }
 
@@ -227,6 +296,49 @@ class KafkaSinkFaultTest {
             .withOption("progress_topic", progress.getName()));
   }
 
+  /** Its user has only the permissions that the manual lists for a sink. */
+  private Target createRestrictedTarget(Path directory) throws Exception {
+    Target target = createTarget();
+    for (KafkaTopic topic : List.of(target.topic, target.progress)) {
+      grantOperations(ResourceType.TOPIC, topic.getName(), AclOperation.READ, AclOperation.WRITE);
+    }
+    grantOperations(ResourceType.TOPIC, target.progress.getName(), AclOperation.DESCRIBE_CONFIGS);
+    grantOperations(ResourceType.TRANSACTIONAL_ID, "epochlog-", AclOperation.WRITE);
+    Path file =
+        Files.writeString(
+            directory.resolve("client.properties"),
+            """
+            security.protocol=%s
+            sasl.mechanism=PLAIN
+            sasl.jaas.config=%s username="sink" password="secret";
+            """
+                .formatted(SASL_LISTENER, LOGIN_MODULE));
+    return new Target(
+        target.topic,
+        target.progress,
+        target
+            .options
+            .withOption("bootstrap_servers", cluster.getBootstrapServers(SASL_LISTENER))
+            .withOption("properties_file", file.toString()));
+  }
+
+  private static void grantOperations(ResourceType type, String prefix, AclOperation... operations)
+      throws Exception {
+    String servers = cluster.getBootstrapServers(KafkaCluster.PLAINTEXT);
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
+      for (AclOperation operation : operations) {
+        AclBinding binding =
+            new AclBinding(
+                new ResourcePattern(type, prefix, PatternType.PREFIXED),
+                new AccessControlEntry("User:sink", "*", operation, AclPermissionType.ALLOW));
+        admin.createAcls(List.of(binding)).all().get();
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> !admin.describeAcls(binding.toFilter()).values().get().isEmpty());
+      }
+    }
+  }
+
   private SinkDriver createDriver(Sink sink) {
     SinkDriver driver =
         new SinkDriver(
@@ -247,6 +359,25 @@ class KafkaSinkFaultTest {
     driver.addRow(0, 1, "a").commitRows();
     driver.addRow(0, 2, "b").commitRows();
     return driver;
+  }
+
+  private void assertContinuesAfter(Target target, int... committedIds) throws Exception {
+    SinkDriver driver = openDriver(target.createSink());
+    assertThat(driver.getCommittedRowCount()).isEqualTo(committedIds.length);
+    driver.addRow(0, 9, "next").commitRows();
+    assertThat(target.topic.readRecords())
+        .map(ConsumerRecord::key)
+        .isEqualTo(
+            IntStream.concat(IntStream.of(committedIds), IntStream.of(9))
+                .mapToObj(id -> "{\"id\":" + id + "}")
+                .toList());
+  }
+
+  private static void abortOpenTransactions(Target target) throws Exception {
+    String claimKey = target.progress.readRecords().getFirst().key();
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", target.topic.getServers()))) {
+      admin.fenceProducers(List.of(ClaimRecord.parseKey(claimKey).transactionalId())).all().get();
+    }
   }
 
   private List<VnodeProgress> claimMissingProgress(Target target) throws SinkException {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
@@ -19,6 +20,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -145,6 +147,28 @@ class DeadLetterTest {
     assertThat(letters.readRecords())
         .map(ConsumerRecord::value)
         .isEqualTo(raisesLimit ? List.of("first", large, "last") : List.of("first", "last"));
+  }
+
+  @Test
+  void abortsAnOldTransactionOfItsBackups() throws Exception {
+    ConnectorOptions options = setup.resolveOptions();
+    try (SourceJob job = new SourceJob(options, InputRequirement.EVERY_RECORD)) {
+      KafkaProducer<String, String> producer = letters.createProducer();
+      String key = KafkaOptions.parse(options).deadLetters().id() + "/topic/0";
+      ProducerRecord<String, String> backup =
+          new ProducerRecord<String, String>(
+              letters.getName(), 0, System.currentTimeMillis() - 300_000, key, null);
+      backup.headers().add("epochlog.backup.key", new byte[0]);
+      producer.beginTransaction();
+      producer.send(backup).get();
+      letters.sendValues(0, List.of("hidden"));
+
+      job.runMonitor();
+
+      assertThat(letters.readStableRecords(0, new StringDeserializer()))
+          .map(ConsumerRecord::value)
+          .containsExactly("hidden");
+    }
   }
 
   @Test

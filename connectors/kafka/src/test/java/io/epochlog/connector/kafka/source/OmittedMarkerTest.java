@@ -1,17 +1,14 @@
 package io.epochlog.connector.kafka.source;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
@@ -21,12 +18,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
@@ -37,40 +36,57 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("server")
 @Tag("slow")
 class OmittedMarkerTest {
+  /** The first letter's transaction is aborted, and the second's is committed. */
   @Test
-  void writesALetterOnceAfterAnAbortWithoutALeader(@TempDir Path directory) throws Exception {
+  void writesEachLetterOnceAfterTransactionsEndWithoutALeader(@TempDir Path directory)
+      throws Exception {
     try (KafkaCluster cluster = startCluster(directory);
         KafkaTopic topic = new KafkaTopic(cluster, 1);
         KafkaTopic letters = new KafkaTopic(cluster, 1)) {
       ConnectorOptions options =
           new SourceSetup(topic).setOption("dead_letter_topic", letters.getName()).resolveOptions();
-      String transactionalId =
-          KafkaOptions.parse(options).deadLetters().id() + "-" + topic.getName();
-      topic.sendValues(0, List.of("invalid", SourceJob.formatRow(1, 1)));
+      String groupId = KafkaOptions.parse(options).deadLetters().id();
+      String transactionalId = groupId + "-" + topic.getName();
+      topic.sendValues(0, List.of("first", SourceJob.formatRow(1, 1)));
       try (SourceJob job = new SourceJob(options, InputRequirement.EVERY_RECORD)) {
         // These two create the internal topics, while broker 0 is the only one.
         job.resumeJob().pollRows(1);
         topic.commitGroupOffset("unused", 0, 0);
-        try (var _ = cluster.addProxiedBroker()) {
+        try (var _ = cluster.addProxiedBroker();
+            Admin admin = Admin.create(Map.of("bootstrap.servers", topic.getServers()))) {
           letters.movePartition(0, 1);
-          abortLetterWithoutLeader(cluster, letters, transactionalId);
+          sendLetter(letters, transactionalId, "first", 0).close(Duration.ZERO);
+          runWithoutLeader(cluster, letters, () -> startProducer(letters, transactionalId).close());
+          assertThat(findOpenProducer(admin, letters)).isPresent();
+          job.runMonitor();
 
-          ExpectedFailure.assertFailsWith(
-              "wait for an open transaction",
-              () -> assertThatCode(job::runMonitor).doesNotThrowAnyException());
-          abortHangingTransaction(letters);
+          topic.sendValues(0, List.of("second", "third", SourceJob.formatRow(2, 2)));
+          job.resumeJob().pollRows(1);
+          try (var publisher = sendLetter(letters, transactionalId, "second", 2)) {
+            publisher.sendOffsetsToTransaction(
+                Map.of(new TopicPartition(topic.getName(), 0), new OffsetAndMetadata(3)),
+                createGroupMetadata(groupId));
+            runWithoutLeader(
+                cluster,
+                letters,
+                () -> {
+                  publisher.commitTransaction();
+                  startProducer(letters, transactionalId).close();
+                });
+          }
+          assertThat(findOpenProducer(admin, letters)).isPresent();
           job.runMonitor();
 
           assertThat(letters.readRecords())
               .extracting(ConsumerRecord::value)
-              .containsExactly("invalid");
+              .containsExactly("first", "second", "third");
         }
       }
     }
   }
 
   @Test
-  void sinkStopsAtTheOmittedMarkerOfItsPredecessor(@TempDir Path directory) throws Exception {
+  void sinkWritesTheOmittedMarkerOfItsPredecessor(@TempDir Path directory) throws Exception {
     try (KafkaCluster cluster = startCluster(directory);
         KafkaTopic topic = new KafkaTopic(cluster, 1)) {
       FakeCatalog.FakeJob job =
@@ -104,14 +120,14 @@ class OmittedMarkerTest {
               topic,
               () -> transactionalIds.forEach(id -> startProducer(topic, id).close()));
 
-          assertThatExceptionOfType(SinkException.class)
-              .isThrownBy(successor::claimVnodes)
-              .withMessageContaining("lack the marker of an ended transaction")
-              .matches(error -> error.getKind() == SinkException.Kind.REJECTED);
-          abortHangingTransaction(topic);
+          assertThat(findOpenProducer(admin, topic)).isPresent();
+
+          successor.claimVnodes();
+          successor.addRow(0, 3).commitRows();
+
           assertThat(topic.readRecords())
               .extracting(ConsumerRecord::value)
-              .containsExactly("{\"id\":1}");
+              .containsExactly("{\"id\":1}", "{\"id\":3}");
         }
       }
     }
@@ -137,31 +153,23 @@ class OmittedMarkerTest {
         .findFirst();
   }
 
-  /** Does what {@code kafka-transactions.sh abort} does. */
-  private static void abortHangingTransaction(KafkaTopic letters) throws Exception {
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", letters.getServers()))) {
-      TopicPartition partition = new TopicPartition(letters.getName(), 0);
-      ProducerState producer = findOpenProducer(admin, letters).orElseThrow();
-      admin
-          .abortTransaction(
-              new AbortTransactionSpec(
-                  partition,
-                  producer.producerId(),
-                  (short) producer.producerEpoch(),
-                  producer.coordinatorEpoch().orElse(0)))
-          .all()
-          .get();
-    }
+  /** Acts as a publisher, and leaves its transaction open. */
+  private static KafkaProducer<String, String> sendLetter(
+      KafkaTopic letters, String transactionalId, String value, long offset) throws Exception {
+    KafkaProducer<String, String> publisher = startProducer(letters, transactionalId);
+    publisher.beginTransaction();
+    ProducerRecord<String, String> letter = letters.createRecord(0, null, value);
+    letter
+        .headers()
+        .add("epochlog.partition", "0".getBytes(UTF_8))
+        .add("epochlog.offset", Long.toString(offset).getBytes(UTF_8));
+    publisher.send(letter).get();
+    return publisher;
   }
 
-  /** Acts as a publisher that is interrupted, and as its successor, which aborts the letter. */
-  private static void abortLetterWithoutLeader(
-      KafkaCluster cluster, KafkaTopic letters, String transactionalId) throws Exception {
-    KafkaProducer<String, String> interrupted = startProducer(letters, transactionalId);
-    interrupted.beginTransaction();
-    interrupted.send(letters.createRecord(0, null, "invalid")).get();
-    interrupted.close(Duration.ZERO);
-    runWithoutLeader(cluster, letters, () -> startProducer(letters, transactionalId).close());
+  @SuppressWarnings("removal") // The group has no consumer to take its metadata from.
+  private static ConsumerGroupMetadata createGroupMetadata(String groupId) {
+    return new ConsumerGroupMetadata(groupId);
   }
 
   private static void runWithoutLeader(KafkaCluster cluster, KafkaTopic topic, Runnable action)

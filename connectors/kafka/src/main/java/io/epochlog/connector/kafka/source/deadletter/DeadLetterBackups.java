@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that other consumers cannot take it for a letter either.
  */
 final class DeadLetterBackups {
+  private static final String KEY_HEADER = "epochlog.backup.key";
   private static final int ADDED_HEADER_COUNT = 3;
   private static final long FIRST_SEARCH_DISTANCE = 4096;
   private static final long MAX_RESULT_BYTES = 4 << 20;
@@ -66,9 +67,23 @@ final class DeadLetterBackups {
         DeadLetterFactory.createHeader(
             DeadLetterFactory.OMITTED_HEADER,
             "this is no dead letter; set isolation.level=read_committed"));
-    headers.add(new RecordHeader("epochlog.backup.key", letter.key()));
+    headers.add(new RecordHeader(KEY_HEADER, letter.key()));
     headers.add(new RecordHeader("epochlog.backup.value", letter.value()));
     return new ProducerRecord<>(letter.topic(), null, createKey(source), null, headers);
+  }
+
+  /** Returns whether {@code record} is a backup of any topic of the job of {@code source}. */
+  static boolean isBackupOf(KafkaOptions source, ProducerRecord<byte[], byte[]> record) {
+    return record.headers().lastHeader(KEY_HEADER) != null
+        && record.key() != null
+        && new String(record.key(), StandardCharsets.UTF_8)
+            .startsWith(source.deadLetters().id() + "/");
+  }
+
+  static Origin parseOrigin(ProducerRecord<byte[], byte[]> letter) {
+    return new Origin(
+        (int) parseHeader(letter, DeadLetterFactory.PARTITION_HEADER),
+        parseHeader(letter, DeadLetterFactory.OFFSET_HEADER));
   }
 
   /** Reads the dead-letter topic in growing ranges from its end, where recent backups are. */
@@ -119,13 +134,14 @@ final class DeadLetterBackups {
   }
 
   private void addLetter(ProducerRecord<byte[], byte[]> letter) {
-    int partition = (int) parseHeader(letter, DeadLetterFactory.PARTITION_HEADER);
-    long offset = parseHeader(letter, DeadLetterFactory.OFFSET_HEADER);
+    Origin origin = parseOrigin(letter);
+    int partition = origin.partition();
+    long offset = origin.offset();
     if (partition >= pending.size() || !pending.get(partition).contains(offset)) {
       return;
     }
     unfound.get(partition).remove(Range.closedOpen(offset, offset + 1));
-    if (letters.putIfAbsent(new Origin(partition, offset), letter) == null) {
+    if (letters.putIfAbsent(origin, letter) == null) {
       letterBytes += DeadLetterProducers.estimateBytes(letter);
     }
     while (letterBytes > MAX_RESULT_BYTES && letters.size() > 1) {

@@ -128,7 +128,14 @@ public final class DeadLetterPublisher {
     }
     try {
       return TopicAdmin.runQuery(
-          letterTopic, admin -> OpenTransactionCheck.findWarning(letterTopic, admin));
+          letterTopic,
+          admin -> {
+            if (OpenTransactionCheck.findWarning(letterTopic, admin).isEmpty()) {
+              return Optional.empty();
+            }
+            new LetterMarkerRepair(options, letterTopic).abortBackups();
+            return OpenTransactionCheck.findWarning(letterTopic, admin);
+          });
     } catch (IOException _) {
       // The next backup or letter reports that the topic is unavailable.
       return Optional.empty();
@@ -159,10 +166,7 @@ public final class DeadLetterPublisher {
             Map.of());
     try {
       producer.initTransactions();
-      OpenTransactionCheck.checkProducerHasNone(
-          letterTopic,
-          DeadLetterProducers.getTransactionalId(options, options.topic()),
-          options.deadLetters().id());
+      endPreviousTransaction(pending.size());
       Map<Integer, Long> ends = admin.fetchStablePublishedOffsets(pending.size());
       removePublished(pending, ends);
       producer.beginTransaction();
@@ -177,6 +181,19 @@ public final class DeadLetterPublisher {
     } finally {
       // The next producer, or the transaction's timeout, aborts an open transaction.
       producer.close(Duration.ZERO);
+    }
+  }
+
+  private void endPreviousTransaction(int partitionCount) throws IOException {
+    String transactionalId = DeadLetterProducers.getTransactionalId(options, options.topic());
+    String groupId = options.deadLetters().id();
+    if (OpenTransactionCheck.findProducerError(letterTopic, transactionalId, groupId).isPresent()) {
+      new LetterMarkerRepair(options, letterTopic).endLetters(transactionalId, partitionCount);
+      Optional<String> error =
+          OpenTransactionCheck.findProducerError(letterTopic, transactionalId, groupId);
+      if (error.isPresent()) {
+        throw new IOException(error.get());
+      }
     }
   }
 

@@ -29,12 +29,12 @@ final class OpenTransactionCheck {
   private OpenTransactionCheck() {}
 
   /**
-   * Throws if a partition lacks the marker of the last transaction of a producer that has just been
-   * initialized (KAFKA-20734). The next marker would end that transaction too, and so commit
-   * aborted letters or abort committed ones.
+   * Returns an error if a partition lacks the marker of the last transaction of a producer that has
+   * just been initialized (KAFKA-20734). The next marker would end that transaction too, and so
+   * commit aborted letters or abort committed ones.
    */
-  static void checkProducerHasNone(KafkaOptions letterTopic, String transactionalId, String groupId)
-      throws IOException {
+  static Optional<String> findProducerError(
+      KafkaOptions letterTopic, String transactionalId, String groupId) throws IOException {
     try (TopicAdmin admin = new TopicAdmin(letterTopic)) {
       List<Long> ends = admin.fetchHighWatermarks(admin.fetchPartitionCount());
       Map<Integer, Long> starts = fetchOpenStarts(admin, ends);
@@ -49,13 +49,13 @@ final class OpenTransactionCheck {
           starts = fetchOpenStarts(admin, ends);
         }
       }
-      if (!starts.isEmpty()) {
-        Map.Entry<Integer, Long> first = starts.entrySet().iterator().next();
-        throw new IOException(
-            "%s: further dead letters wait for an open transaction; if kafka-transactions.sh find-hanging lists it, copy its records with read_uncommitted, and then abort it. Its letters are written again unless group %s has passed their offsets"
-                .formatted(
-                    letterTopic.describePosition(first.getKey(), first.getValue()), groupId));
-      }
+      return starts.entrySet().stream()
+          .findFirst()
+          .map(
+              first ->
+                  "%s: further dead letters wait for an open transaction; the job ends it itself if its user has Read on that topic and Alter on the cluster; or, if kafka-transactions.sh find-hanging lists it, copy its records with read_uncommitted, and then abort it. Its letters are written again unless group %s has passed their offsets"
+                      .formatted(
+                          letterTopic.describePosition(first.getKey(), first.getValue()), groupId));
     }
   }
 

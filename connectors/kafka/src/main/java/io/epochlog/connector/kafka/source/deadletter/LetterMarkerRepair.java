@@ -1,0 +1,151 @@
+package io.epochlog.connector.kafka.source.deadletter;
+
+import io.epochlog.connector.kafka.common.KafkaErrors;
+import io.epochlog.connector.kafka.common.TransactionMarkers;
+import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.TopicScan;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.requests.TransactionResult;
+
+/**
+ * Writes the markers that Kafka has omitted in the dead-letter topic (KAFKA-20734). Without the
+ * permissions for that it changes nothing, and {@link OpenTransactionCheck} reports the
+ * transaction.
+ */
+record LetterMarkerRepair(KafkaOptions source, KafkaOptions letterTopic) {
+  private record OpenTransaction(TopicPartition partition, ProducerState producer) {
+    long getStartOffset() {
+      return producer.currentTransactionStartOffset().orElseThrow();
+    }
+  }
+
+  /** Decides the results of some open transactions. */
+  private interface ResultSelector {
+    Map<OpenTransaction, TransactionResult> selectResults(
+        TopicAdmin admin, List<OpenTransaction> transactions)
+        throws IOException, ExecutionException, InterruptedException;
+  }
+
+  /** Aborts the job's open transactions of backups, none of which ever commits. */
+  void abortBackups() throws IOException {
+    writeMarkers(
+        (admin, transactions) -> {
+          Map<OpenTransaction, TransactionResult> results = new HashMap<>();
+          for (OpenTransaction open : transactions) {
+            readFirstRecord(admin, open)
+                .filter(record -> DeadLetterBackups.isBackupOf(source, record))
+                .ifPresent(_ -> results.put(open, TransactionResult.ABORT));
+          }
+          return results;
+        });
+  }
+
+  /**
+   * Ends the last transaction of a publisher that has just been initialized. It has committed if
+   * and only if the group has passed its letters.
+   */
+  void endLetters(String transactionalId, int sourcePartitionCount) throws IOException {
+    writeMarkers(
+        (admin, transactions) -> {
+          // In any other state, another publisher has begun a transaction, which may be listed.
+          TransactionDescription last =
+              admin
+                  .getClient()
+                  .describeTransactions(List.of(transactionalId))
+                  .description(transactionalId)
+                  .get();
+          Map<OpenTransaction, TransactionResult> results = new HashMap<>();
+          for (OpenTransaction open : transactions) {
+            if (last.state() == TransactionState.EMPTY
+                && open.producer.producerId() == last.producerId()) {
+              Optional<DeadLetterBackups.Origin> origin =
+                  readFirstRecord(admin, open).map(DeadLetterBackups::parseOrigin);
+              if (origin.isPresent()) {
+                results.put(
+                    open, TransactionResult.forId(isPublished(origin.get(), sourcePartitionCount)));
+              }
+            }
+          }
+          return results;
+        });
+  }
+
+  private boolean isPublished(DeadLetterBackups.Origin origin, int partitionCount)
+      throws IOException {
+    return TopicAdmin.runQuery(source, admin -> admin.fetchStablePublishedOffsets(partitionCount))
+            .getOrDefault(origin.partition(), 0L)
+        > origin.offset();
+  }
+
+  private void writeMarkers(ResultSelector selector) throws IOException {
+    try (TopicAdmin admin = new TopicAdmin(letterTopic);
+        TransactionMarkers markers =
+            new TransactionMarkers(
+                letterTopic.client(), admin.getClient(), letterTopic.timeout())) {
+      List<TopicPartition> partitions =
+          IntStream.range(0, admin.fetchPartitionCount())
+              .mapToObj(index -> new TopicPartition(letterTopic.topic(), index))
+              .toList();
+      List<OpenTransaction> transactions = new ArrayList<>();
+      TransactionMarkers.listOpenTransactions(admin.getClient(), partitions)
+          .forEach(
+              (partition, producer) -> transactions.add(new OpenTransaction(partition, producer)));
+      for (var entry : selector.selectResults(admin, transactions).entrySet()) {
+        OpenTransaction open = entry.getKey();
+        var _ = markers.tryWriteMarker(open.partition, open.producer, entry.getValue());
+      }
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof AuthorizationException)) {
+        throw new IOException(KafkaErrors.describeFailure(letterTopic, e));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  /** Returns the key and the headers. */
+  private Optional<ProducerRecord<byte[], byte[]>> readFirstRecord(
+      TopicAdmin admin, OpenTransaction open) throws IOException {
+    List<Long> starts = new ArrayList<>(Collections.nCopies(admin.fetchPartitionCount(), 0L));
+    List<Long> ends = new ArrayList<>(starts);
+    starts.set(open.partition.partition(), open.getStartOffset());
+    ends.set(open.partition.partition(), open.getStartOffset() + 1);
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
+    TopicScan.scanRecords(
+        letterTopic,
+        IsolationLevel.READ_UNCOMMITTED,
+        TopicScan.createPositions(starts),
+        ends,
+        (_, chunk, index) -> {
+          if (!chunk.getEntry(index).isOmitted()) {
+            records.add(
+                new ProducerRecord<>(
+                    letterTopic.topic(),
+                    null,
+                    chunk.copyKey(index),
+                    null,
+                    chunk.getHeaders(index)));
+          }
+          return false;
+        });
+    return records.stream().findFirst();
+  }
+}

@@ -1,0 +1,11 @@
+# An omitted marker stalled the dead letters
+
+**Symptom.** A known issue of 0.4.0: after [an outage of the dead-letter partition](dead-letters-stall.md), letters waited until an operator aborted a transaction, which could remove committed ones.
+
+**Cause.** The job could detect the missing marker, but not write it.
+
+**Fix.** It writes the marker [as the sink does](sink-omitted-marker-stops.md). A transaction of letters has committed if and only if the consumer group has passed its first letter. The repair runs only while the transactional id has no new transaction, so a stale publisher cannot abort its successor's letters. A transaction of backups never commits, and is aborted when it would cause the warning.
+
+**Cost.** None without an open transaction. Without the permissions, or if the group's own marker is missing too, the letters wait as before.
+
+**Test.** `OmittedMarkerTest.writesEachLetterOnceAfterTransactionsEndWithoutALeader`, `DeadLetterTest.abortsAnOldTransactionOfItsBackups`
