@@ -60,6 +60,20 @@ public final class QueryPlans {
         .build();
   }
 
+  /** Returns the expression of the output column {@code name} of {@code sink}, if it has one. */
+  public static Optional<QueryExpression> findValue(
+      Schema logSchema, ConnectorSpec sink, String name) {
+    int index = getOutputSchema(logSchema, sink).findColumnIndex(name);
+    if (index < 0) {
+      return Optional.empty();
+    }
+    QueryColumn column =
+        sink.hasQuery()
+            ? listColumns(sink.getQuery(), logSchema).get(index)
+            : selectColumn(logSchema, index);
+    return Optional.of(column.getValue());
+  }
+
   /** Returns the type of {@code value}, which is a column or a time bucket. */
   public static ColumnType getType(QueryExpression value, Schema logSchema) {
     return value.getOperator() == QueryExpression.Operator.COLUMN

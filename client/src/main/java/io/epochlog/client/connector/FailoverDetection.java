@@ -15,6 +15,12 @@ public interface FailoverDetection {
    */
   default void setRecordedStore(StoreIdentity store) {}
 
+  /**
+   * Precedes {@link SinkConnection#claimVnodes} if this is the first claim since an administrator
+   * has requested a rewind, so that the target has probably been restored.
+   */
+  default void setRewindRequested() {}
+
   /** Returns the identity of the connected store. Called after the claim, between transactions. */
   default StoreIdentity identifyStore() throws SinkException {
     return StoreIdentity.UNKNOWN;

@@ -5,7 +5,8 @@ import java.util.Objects;
 
 /**
  * A table holds {@code rowCount} rows of one sink: all its rows up to and including {@code epoch}.
- * The count includes the rows of gaps that an administrator has accepted.
+ * The count includes the rows of gaps that an administrator has accepted. It is negative by the
+ * number of rows that the table lacks of a replaced sink whose progress this one has not inherited.
  */
 public record TableProgress(Epoch epoch, long rowCount) {
   /** The progress of a table to which the sink has committed nothing. */

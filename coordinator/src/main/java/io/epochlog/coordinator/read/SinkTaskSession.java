@@ -135,6 +135,7 @@ final class SinkTaskSession {
         .setHistoryId(term.getState().getBlobs().getHistoryId())
         .setFeatureLevel(featureLevel.getNumber())
         .setRewound(sink.getClaims().getRewindCount() > 0)
+        .setRewindPending(sink.getClaims().isRewindRequested(getRange()))
         .build();
   }
 

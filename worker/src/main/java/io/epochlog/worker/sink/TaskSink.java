@@ -57,6 +57,7 @@ final class TaskSink {
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean requiresKeyOrder;
   private volatile boolean claimRecorded;
+  private volatile boolean hasAcceptedClaim;
   private volatile boolean areCommitsSettled;
   private volatile StoreIdentityMessage recordedStore;
   private long minLeaseBytes;
@@ -128,6 +129,7 @@ final class TaskSink {
   void recordVerdict(ClaimVerdict verdict) {
     if (verdict.hasAccepted()) {
       claimRecorded = true;
+      hasAcceptedClaim = true;
     }
     if (verdict.hasRecordedStore()) {
       recordedStore = verdict.getRecordedStore();
@@ -231,6 +233,9 @@ final class TaskSink {
             store.getTableId(),
             store.getProgressId(),
             store.getTimelineId()));
+    if (sinkTask.assignment().getRewindPending() && !hasAcceptedClaim) {
+      connection.setRewindRequested();
+    }
     List<VnodeProgress> initial = listInitialProgress();
     List<VnodeProgress> progress = List.copyOf(connection.claimVnodes(initial));
     if (!Lists.transform(progress, VnodeProgress::vnode)

@@ -70,7 +70,10 @@ final class FieldIds {
   /** Returns the stored mapping without dropped fields, and with new matches by name. */
   static Map<String, Integer> matchColumns(
       TableMetadata metadata, PropertyKeys keys, List<Column> columns) {
-    Map<String, Integer> fieldIds = readStored(metadata, keys);
+    Map<String, Integer> fieldIds =
+        metadata.properties().containsKey(keys.fieldIds())
+            ? readStored(metadata, keys)
+            : readInherited(metadata, keys);
     Types.StructType current = metadata.schema().asStruct();
     // A copy of a table assigns its own field ids.
     fieldIds.values().removeIf(id -> keys.areCopiedInto(metadata) || current.field(id) == null);
@@ -83,6 +86,25 @@ final class FieldIds {
       addMatches(fieldIds, columns, fields, String::equalsIgnoreCase);
     }
     return fieldIds;
+  }
+
+  /**
+   * Returns the mapping of the job's last sink of this table, for the columns that are unchanged.
+   */
+  private static Map<String, Integer> readInherited(TableMetadata metadata, PropertyKeys keys) {
+    for (EarlierSink earlier : keys.earlierSinks()) {
+      Map<String, Integer> fieldIds = readStored(metadata, earlier.keys());
+      if (!fieldIds.isEmpty() && !earlier.keys().areCopiedInto(metadata)) {
+        fieldIds
+            .keySet()
+            .removeIf(
+                name ->
+                    !earlier.sameColumnNames().contains(name)
+                        && !TableSchemas.isMetadataColumn(name));
+        return fieldIds;
+      }
+    }
+    return new TreeMap<>();
   }
 
   private static void addMatches(

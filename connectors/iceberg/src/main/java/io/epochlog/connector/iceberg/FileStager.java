@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
@@ -27,6 +28,7 @@ import org.apache.iceberg.io.DataWriter;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.OutputFileFactory;
 import org.apache.iceberg.parquet.Parquet;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
@@ -291,11 +293,25 @@ final class FileStager {
     return writer;
   }
 
+  /**
+   * Parquet orders UUIDs as unsigned numbers, and Iceberg's Java reader compares their bounds as
+   * signed ones. It would skip files and row groups that match a filter.
+   */
+  private Map<String, String> listOmittedStatistics() {
+    return table.schema().columns().stream()
+        .filter(field -> field.type().typeId() == Type.TypeID.UUID)
+        .collect(
+            Collectors.toMap(
+                field -> TableProperties.PARQUET_COLUMN_STATS_ENABLED_PREFIX + field.name(),
+                _ -> "false"));
+  }
+
   private Parquet.DataWriteBuilder createBuilder(OutputFile file) {
     String chunkRowCount = Integer.toString(BatchWriter.CHUNK_ROW_COUNT);
     return Parquet.writeData(file)
         .setAll(dictionaries.getProperties(table.schema()))
         .forTable(table)
+        .setAll(listOmittedStatistics())
         .setAll(memory.get().getParquetProperties(table))
         .setAll(ParquetClassLoader.replaceMissingCodec(table.properties()))
         .set(TableProperties.PARQUET_ROW_GROUP_CHECK_MIN_RECORD_COUNT, chunkRowCount)

@@ -70,7 +70,7 @@ final class IcebergConnection implements CoordinatedConnection {
     this.options = options;
     this.schema = schema;
     this.claim = claim;
-    keys = PropertyKeys.createKeys(claim);
+    keys = PropertyKeys.createKeys(claim, schema);
     writerCheck = new WriterCheck(options, claim, keys);
     commitClient = new TableClient(options, schema, keys, /* omitsSnapshots= */ false);
     stagingClient =

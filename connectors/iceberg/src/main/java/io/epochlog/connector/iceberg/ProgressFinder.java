@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TableProgress;
 import io.epochlog.core.id.SinkId;
@@ -78,7 +79,34 @@ final class ProgressFinder {
   }
 
   TableProgress findProgress(TableMetadata metadata) throws SinkException {
-    return findCurrentMarker(metadata).progress();
+    TableProgress progress = findCurrentMarker(metadata).progress();
+    return progress.equals(TableProgress.NONE)
+        ? new TableProgress(progress.epoch(), -countMissingReplacedRows(metadata))
+        : progress;
+  }
+
+  /** Compares the table with the last commit of the sink after whose rows this one has started. */
+  private long countMissingReplacedRows(TableMetadata metadata) throws SinkException {
+    for (EarlierSink earlier : keys.earlierSinks()) {
+      ProgressMarker lastCommit = findMarker(metadata.properties(), earlier.keys().progress());
+      if (earlier.kind() != ReplacementKind.REPLACED
+          || lastCommit == null
+          || earlier.keys().areCopiedInto(metadata)) {
+        continue;
+      }
+      try {
+        ProgressMarker held =
+            new ProgressFinder(files, earlier.keys(), maxHistoryBytes).findCurrentMarker(metadata);
+        return Math.max(0, lastCommit.progress().rowCount() - held.progress().rowCount());
+      } catch (SinkException unknownProgress) {
+        // Before this sink's first commit, expired snapshots are no sign of a rollback.
+        if (metadata.properties().containsKey(keys.progress())) {
+          throw unknownProgress;
+        }
+        return 0;
+      }
+    }
+    return 0;
   }
 
   private ProgressMarker findCurrentMarker(TableMetadata metadata) throws SinkException {

@@ -62,6 +62,10 @@ final class TableSchemas {
     }
   }
 
+  static boolean isMetadataColumn(String name) {
+    return METADATA_COLUMNS.stream().anyMatch(column -> column.name().equals(name));
+  }
+
   static void validatePartitionTerms(List<String> partitionTerms, Schema schema) {
     if (!partitionTerms.isEmpty()) {
       PartitionTerms.buildSpec(partitionTerms, convertSchema(schema));

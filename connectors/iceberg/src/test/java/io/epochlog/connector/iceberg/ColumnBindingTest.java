@@ -7,10 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.AutoClose;
@@ -157,5 +162,23 @@ class ColumnBindingTest {
 
   private void renameColumn(String name, String newName) {
     fixture.loadTable().updateSchema().renameColumn(name, newName).commit();
+  }
+
+  @Test
+  void letsAFilterFindEachUuid() throws Exception {
+    List<UUID> values = List.of(new UUID(1, 1), new UUID(1, -1), new UUID(-1, 1));
+    SinkDriver driver =
+        fixture.openDriver(
+            new Schema(List.of(new Column("token", ColumnType.parse("uuid"))), List.of()));
+    values.forEach(value -> driver.addRow(0, value));
+    driver.commitRows();
+
+    for (UUID value : values) {
+      assertThat(
+              IcebergGenerics.read(fixture.loadTable())
+                  .where(Expressions.equal("token", value))
+                  .build())
+          .hasSize(1);
+    }
   }
 }

@@ -92,6 +92,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable StoreIdentifier identifier;
   private int backendPid;
   private boolean isPooled;
+  private boolean isRewindRequested;
   private @Nullable Connection connection;
   private @Nullable TransactionPrologue prologue;
   private @Nullable TableGuard guard;
@@ -247,8 +248,12 @@ final class PostgresSession implements SqlSession {
     prologue =
         new TransactionPrologue(opened, guard, table, columns, sqlOptions.mode(), backendPid);
     CopyChannel channel = new CopyChannel(opened, hazards.hasReceivedMessages());
+    TruncatedTableCheck truncation = new TruncatedTableCheck(opened, tables);
+    if (isRewindRequested) {
+      truncation.examineRestoredTable();
+    }
     if (sqlOptions.mode() == WriteMode.APPEND) {
-      new TruncatedTableCheck(opened, tables).verifyRows(columns, options.timeout());
+      truncation.verifyRows(columns, options.timeout());
       Map<ColumnMapping, PostgresType> types = PostgresType.readTargetTypes(opened, table, columns);
       guard.verifyCopyTarget(columns);
       RowLoader copy =
@@ -258,6 +263,7 @@ final class PostgresSession implements SqlSession {
           ? new AppendWriter(opened, table, copy, guard)
           : copy::copyRows;
     }
+    truncation.enforceVerdict();
     KeyedTarget target = KeyedTarget.readTarget(opened, channel, table, columns, sqlOptions);
     keyedTarget = target;
     target.verifyNullableKeys(sqlOptions);
@@ -322,6 +328,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public void setRecordedStore(StoreIdentity store) {
     recordedStore = store;
+  }
+
+  @Override
+  public void setRewindRequested() {
+    isRewindRequested = true;
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each vnode of such a table has consecutive sequences, and some end before the progress.
  * Pruning leaves no row, the newest rows, gaps, or rows that are older than the table's file.
+ *
+ * <p>An empty table of any mode counts too at a rewind, which follows a restore and no pruning.
  *
  * <p>Later maintenance erases that evidence. So the verdict is stored as a row of the progress
  * table that belongs to no sink, whose {@code commit_count} is the sink's sequence sum at that
@@ -46,6 +49,27 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
           AND NOT relhassubclass AND has_table_privilege(oid, 'SELECT') AND NOT row_security_active(oid))
       """;
 
+  /** Selects the last transaction that has given the target or a partition a new file. */
+  private static final String NEWEST_FILE_SQL =
+      """
+      SELECT xmin::text FROM pg_class WHERE oid IN (SELECT id FROM tree) AND relfilenode NOT IN (0, oid)
+        AND (SELECT relkind = 'r' FROM pg_class WHERE oid = to_regclass(?)) ORDER BY age(xmin) LIMIT 1
+      """;
+
+  /** Stores the verdict if the table was emptied after the last change of its progress. */
+  void examineRestoredTable() throws SQLException {
+    if (!tables.hasCommittedRows()) {
+      return;
+    }
+    Optional<String> fileAge =
+        queryFileAge(
+            Relation.buildTreeSql(List.of(tables.target())) + NEWEST_FILE_SQL,
+            tables.progress().toString());
+    if (fileAge.isPresent() && EmptyTableCheck.isTableEmpty(connection, tables.target())) {
+      storeVerdict(fileAge.get());
+    }
+  }
+
   /** Throws {@code REJECTED} until the progress is restored too, or the verdict is reset. */
   void verifyRows(List<ColumnMapping> columns, Duration timeout)
       throws SQLException, SinkException {
@@ -64,9 +88,10 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
     if (hasVerdict()) {
       throw new SinkException(
           SinkException.Kind.REJECTED,
-          ("table %1$s was truncated and loaded again without its newest committed rows. If that was"
+          ("table %1$s was truncated, and lacks its newest committed rows. If that was"
                   + " a restore, replace the rows of %2$s with %3$s, and no other sink's, with those of"
-                  + " the same backup, and run sink rewind. To continue with the table as it is, run:"
+                  + " the same backup, and run sink rewind. If the table is empty and is to get all rows again, run"
+                  + " DELETE FROM %2$s WHERE %3$s, and then sink rewind --trust-target. To continue with the table as it is, run:"
                   + " UPDATE %2$s SET commit_count = 0 WHERE %4$s")
               .formatted(
                   tables.target(), tables.progress(), buildSinkFilter(), buildVerdictFilter()),
@@ -79,19 +104,24 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
         || !ColumnMapping.listTargetNames(columns).containsAll(List.of("_vnode", "_seq"))) {
       return;
     }
-    List<String> transactionIds =
-        Statements.queryRows(
-            connection,
-            NEW_FILE_SQL,
-            row -> row.getString(1),
-            tables.target().toString(),
-            tables.progress().toString());
-    if (!transactionIds.isEmpty()) {
-      String fileAge = "age('%d'::xid)".formatted(Long.parseLong(transactionIds.getFirst()));
-      if (isNewerThanProgress(fileAge) && lacksNewestRows(fileAge, timeout)) {
-        storeVerdict(fileAge);
-      }
+    Optional<String> fileAge =
+        queryFileAge(NEW_FILE_SQL, tables.target().toString(), tables.progress().toString());
+    if (fileAge.isPresent()
+        && isNewerThanProgress(fileAge.get())
+        && lacksNewestRows(fileAge.get(), timeout)) {
+      storeVerdict(fileAge.get());
     }
+  }
+
+  /** Returns an expression for the age of the transaction that {@code sql} selects. */
+  private Optional<String> queryFileAge(String sql, Object... parameters) throws SQLException {
+    return Statements.queryRows(
+            connection,
+            sql,
+            row -> "age('%d'::xid)".formatted(Long.parseLong(row.getString(1))),
+            parameters)
+        .stream()
+        .findFirst();
   }
 
   private boolean hasVerdict() throws SQLException {

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.SinkId;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkDriver;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +48,35 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
             ? "TRUNCATE epochlog_progress; INSERT INTO epochlog_progress TABLE saved_progress"
             : error.substring(error.indexOf("UPDATE")));
     assertThat(openDriver(2).getCommittedRowCount()).isEqualTo(isProgressRestored ? 2 : 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"append,true", "upsert,true", "increment,false"})
+  void stopsARewindAtAnEmptiedTableWhoseProgressHasRows(String mode, boolean isProgressDeleted)
+      throws Exception {
+    Schema schema = createSchema("id int64", "amount int64");
+    Sink sink = createSink(schema, Map.of("mode", mode));
+    openDriver(sink, schema, 1).addRow(0, 1, 1).commitRows();
+    executeSql("TRUNCATE events");
+    openDriver(sink, schema, 2).addRow(0, 2, 1).commitRows();
+    Callable<Long> rewind =
+        () -> {
+          SinkDriver driver = createDriver(sink, schema, 3, ALL_VNODES);
+          driver.getConnection().setRewindRequested();
+          driver.claimVnodes();
+          return driver.getCommittedRowCount();
+        };
+    assertThat(rewind.call()).isEqualTo(2);
+
+    executeSql("TRUNCATE events");
+    String error = assertFailure(REJECTED, rewind::call).contains("was truncated").actual();
+    assertFailure(REJECTED, () -> openDriver(sink, schema, 3));
+
+    executeSql(
+        isProgressDeleted
+            ? error.substring(error.indexOf("DELETE"), error.indexOf(", and then"))
+            : error.substring(error.indexOf("UPDATE")));
+    assertThat(rewind.call()).isEqualTo(isProgressDeleted ? 0 : 2);
   }
 
   @Test

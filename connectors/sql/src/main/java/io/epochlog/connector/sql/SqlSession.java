@@ -124,6 +124,9 @@ public interface SqlSession {
   /** Implements {@link SinkConnection#setRecordedStore}. */
   default void setRecordedStore(StoreIdentity store) {}
 
+  /** Implements {@link SinkConnection#setRewindRequested}. */
+  default void setRewindRequested() {}
+
   /** Implements {@link SinkConnection#identifyStore}. The tables need not exist. */
   default StoreIdentity identifyStore(TableName table, TableName progressTable)
       throws SQLException {

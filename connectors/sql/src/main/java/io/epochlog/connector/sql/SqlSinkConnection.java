@@ -159,6 +159,11 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   @Override
+  public void setRewindRequested() {
+    session.setRewindRequested();
+  }
+
+  @Override
   public StoreIdentity identifyStore() throws SinkException {
     try {
       return session.identifyStore(requireNonNull(names).target(), names.progress());

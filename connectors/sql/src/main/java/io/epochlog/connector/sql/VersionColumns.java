@@ -12,7 +12,6 @@ import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobRecord;
-import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.sql.SQLException;
@@ -105,15 +104,11 @@ final class VersionColumns implements KeyHistory.VersionIndexFilter {
 
   private static Optional<VersionColumn> findColumn(JobRecord job, ConnectorSpec sink) {
     Schema logSchema = Schemas.fromMessage(job.getSpec().getSchema());
-    Optional<String> name = KeyVersions.findVersionColumn(sink);
-    int index = name.map(QueryPlans.getOutputSchema(logSchema, sink)::findColumnIndex).orElse(-1);
-    if (index < 0) {
-      return Optional.empty();
-    }
-    QueryColumn column =
-        sink.hasQuery()
-            ? QueryPlans.listColumns(sink.getQuery(), logSchema).get(index)
-            : QueryPlans.selectColumn(logSchema, index);
-    return Optional.of(new VersionColumn(index, name.get(), column.getValue()));
+    Schema output = QueryPlans.getOutputSchema(logSchema, sink);
+    return KeyVersions.findVersionColumn(sink)
+        .flatMap(
+            name ->
+                QueryPlans.findValue(logSchema, sink, name)
+                    .map(value -> new VersionColumn(output.findColumnIndex(name), name, value)));
   }
 }

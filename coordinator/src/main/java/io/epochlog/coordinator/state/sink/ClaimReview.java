@@ -70,8 +70,7 @@ public final class ClaimReview {
   public boolean restartsRetention() {
     return verdict.hasAccepted()
         && hasProgress()
-        && (claims.hasContradiction(vnodes)
-            || IntStream.range(vnodes.start(), vnodes.end()).anyMatch(claims::isRewindRequested));
+        && (claims.hasContradiction(vnodes) || claims.isRewindRequested(vnodes));
   }
 
   /** Returns whether the claim must be replicated before the sink task gets a verdict. */
@@ -193,7 +192,7 @@ public final class ClaimReview {
                   inheritsProgress()
                       ? " (after a backup from before sink add --replace, drop every progress table that it lacks)"
                       : "",
-                  inheritsProgress() ? " and none of the sinks that it has replaced" : "",
+                  describeReplacedRows(),
                   formatCommand()));
     }
     boolean hasNewTable = isReplaced(StoreIdentityMessage::getTableId);
@@ -217,6 +216,16 @@ public final class ClaimReview {
                         .formatted(sink.getId())
                     : "",
                 formatCommand()));
+  }
+
+  /** Continues the condition under which missing progress may be trusted. */
+  private String describeReplacedRows() {
+    if (inheritsProgress()) {
+      return " and none of the sinks that it has replaced";
+    }
+    return sink.getReplacedSinks().isEmpty()
+        ? ""
+        : " (a rewind delivers no row of the sinks that it has replaced, so a backup from before their last commit leaves a gap)";
   }
 
   private boolean inheritsProgress() {
@@ -335,6 +344,10 @@ public final class ClaimReview {
   }
 
   private String describeDistance(int vnode, VnodePositions positions) {
+    if (claim.getTableRowCount() < 0) {
+      return "the table lacks all rows of this sink and %d of the sink that it has replaced, which"
+          .formatted(-claim.getTableRowCount());
+    }
     return claim.hasTableRowCount()
         ? "the table holds %d rows of this sink, but %d"
             .formatted(claim.getTableRowCount(), sink.countRows(positions))
@@ -378,8 +391,7 @@ public final class ClaimReview {
   }
 
   private boolean isUnconfirmedSibling() {
-    return isSibling()
-        && IntStream.range(vnodes.start(), vnodes.end()).noneMatch(claims::isRewindRequested);
+    return isSibling() && !claims.isRewindRequested(vnodes);
   }
 
   private boolean revealsSibling() {

@@ -150,6 +150,13 @@ public final class SinkClaims {
     return failedOver.get(vnode);
   }
 
+  /**
+   * Returns whether a vnode of {@code range} has had no accepted claim since a requested rewind.
+   */
+  public boolean isRewindRequested(VnodeRange range) {
+    return !rewinding.get(range.start(), range.end()).isEmpty();
+  }
+
   boolean isRewindRequested(int vnode) {
     return rewinding.get(vnode);
   }
