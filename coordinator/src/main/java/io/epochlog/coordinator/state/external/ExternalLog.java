@@ -4,11 +4,8 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static io.epochlog.rpc.KeyOrderChecks.hasMode;
 
-import io.epochlog.coordinator.phase.PhasePlan;
-import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.proto.AttemptRecord;
 import io.epochlog.coordinator.proto.CommitCuts;
-import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
@@ -20,8 +17,6 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.KeyOrderChecks;
-import io.epochlog.rpc.VnodeRanges;
-import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.CheckpointSender;
@@ -29,8 +24,6 @@ import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.OpenWriterRequest;
-import io.epochlog.rpc.proto.PhaseId;
-import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -269,7 +262,7 @@ public final class ExternalLog {
     checkPredecessor(checkpoint);
     List<Attempt> committing =
         checkpoint.getSegmentsList().stream().map(this::getStagingAttempt).toList();
-    checkCoverage(checkpoint, committing);
+    CutCoverage.checkCoverage(log, checkpoint, committing);
     checkOwnership(checkpoint);
 
     if (recordsEvidence && checkpoint.getEndsRun()) {
@@ -562,50 +555,5 @@ public final class ExternalLog {
         firstSegment,
         attempt.getLastStagedCut());
     return attempt;
-  }
-
-  /** The plan comes from the stored attempts, and the reports from the engine's checkpoint. */
-  private void checkCoverage(ExternalCheckpoint checkpoint, List<Attempt> committing) {
-    Plan.Builder plan = Plan.newBuilder();
-    for (int i = 0; i < committing.size(); i++) {
-      Attempt attempt = committing.get(i);
-      plan.addGroupsBuilder()
-          .setWorker(attempt.getWriter().getWorker())
-          .addActorsBuilder()
-          .setActorId(i)
-          .setVnodes(VnodeRanges.toMessage(attempt.getVnodes()));
-    }
-    PhaseId.Builder phase =
-        PhaseId.newBuilder()
-            .setLogId(log.getId().toString())
-            .setKind(PhaseKind.CHECKPOINT)
-            .setEpoch(checkpoint.getId().getEpoch());
-    PhaseTracker tracker;
-    try {
-      tracker =
-          new PhaseTracker(
-              phase.build(), new PhasePlan(plan.build(), log.getSpec().getVnodeCount()));
-    } catch (IllegalArgumentException invalid) {
-      throw createError(
-          ErrorCode.INVALID_ARGUMENT,
-          "epoch %d needs exactly one cut for each vnode: %s",
-          phase.getEpoch(),
-          String.valueOf(invalid.getMessage()));
-    }
-    for (int i = 0; i < committing.size(); i++) {
-      StagedCutMessage segment = checkpoint.getSegments(i);
-      tracker.recordReport(
-          ReportPhaseRequest.newBuilder()
-              .setPhase(phase.setLogId(segment.getWriter().getLogId()))
-              .setWorker(segment.getWriter().getWorker())
-              .addActors(Actor.newBuilder().setActorId(i).setVnodes(segment.getVnodes()))
-              .build());
-    }
-    require(
-        tracker.isComplete(),
-        ErrorCode.INVALID_ARGUMENT,
-        "cuts %s of epoch %d do not match the writers that staged them",
-        tracker.getMissingActors().keySet(),
-        phase.getEpoch());
   }
 }
