@@ -14,12 +14,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
 
 /**
  * Calls {@code commit.lua}. Lists travel as MessagePack, which the server decodes in one call. The
@@ -102,14 +102,17 @@ final class CommitScript {
 
   /** Uploads changes that the next {@link #tryCommit} applies before its own. */
   void stagePart(Jedis client, ChangeFilter.Selection selection) {
-    Map<byte[], byte[]> fields = new IdentityHashMap<>();
-    fields.put(("part:" + ++stagedPartCount).getBytes(UTF_8), packPart(selection));
+    stagedPartCount++;
+    List<byte[]> arguments = new ArrayList<>();
+    Collections.addAll(
+        arguments, stagingKey, ("part:" + stagedPartCount).getBytes(UTF_8), packPart(selection));
     selection
         .nextStates()
         .forEach(
             (key, state) ->
-                fields.put(STAGED_STATE_PREFIX.concat(key).toByteArray(), state.toByteArray()));
-    client.hset(stagingKey, fields);
+                Collections.addAll(
+                    arguments, STAGED_STATE_PREFIX.concat(key).toByteArray(), state.toByteArray()));
+    client.sendCommand(Protocol.Command.HSET, arguments.toArray(byte[][]::new));
   }
 
   /** Frees the server's memory after a commit that has not applied its staged parts. */
