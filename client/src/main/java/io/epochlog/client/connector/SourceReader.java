@@ -29,8 +29,8 @@ public interface SourceReader extends AutoCloseable {
   default void setInputListener(Runnable listener) {}
 
   /**
-   * Returns whether the last poll left input unread until a pending request ends, at which the
-   * reader runs the input listener. That call is then never deferred to collect more rows.
+   * Returns whether the last poll left input unread, as in a backlog or until a pending request
+   * ends. Once it is available, the reader runs the input listener. That call is then never deferred to collect more rows.
    */
   default boolean hasBlockedInput() {
     return false;

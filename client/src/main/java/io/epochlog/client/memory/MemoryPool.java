@@ -141,19 +141,20 @@ public final class MemoryPool {
     }
 
     /**
-     * Returns whether this account exceeds its share while one below its share has waited for at
-     * least {@code minWait}.
+     * Returns whether another account below its share has waited for at least {@code minWait}, while
+     * this one exceeds its share. The shares leave too little for the largest requests, so those are
+     * blocked also by an account that has held any memory for that time without a grant.
      */
     public boolean isBlockingOthers(Duration minWait) {
       synchronized (MemoryPool.this) {
         long shareBytes = computeShareBytes();
         long nowNanos = nanoClock.getAsLong();
-        return heldBytes > shareBytes
-            && waiting.stream()
-                .anyMatch(
-                    other ->
-                        other.account.heldBytes < shareBytes
-                            && nowNanos - other.changeNanos >= minWait.toNanos());
+        boolean isStalled = heldBytes > 0 && nowNanos - lastGrantNanos >= minWait.toNanos();
+        return waiting.stream()
+            .filter(other -> other.account.heldBytes < shareBytes && !other.account.equals(this))
+            .filter(other -> nowNanos - other.changeNanos >= minWait.toNanos())
+            .anyMatch(
+                other -> heldBytes > shareBytes || (isStalled && other.byteCount > limitBytes / 8 * 3));
       }
     }
 

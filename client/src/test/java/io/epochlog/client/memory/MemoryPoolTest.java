@@ -1,5 +1,7 @@
 package io.epochlog.client.memory;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.memory.MemoryPool.Account;
@@ -38,6 +40,23 @@ class MemoryPoolTest {
     assertThat(grants).isEmpty();
     first.close();
     assertThat(grants).containsExactly("large", "medium");
+  }
+
+  @Test
+  void reportsStalledAccountsWithinTheirSharesThatBlockALargeRequest() {
+    AtomicLong nanos = new AtomicLong();
+    MemoryPool timedPool = new MemoryPool(LIMIT_BYTES, nanos::get);
+    List<Account> accounts = Stream.generate(timedPool::openAccount).limit(16).toList();
+    accounts.forEach(account -> account.reserveBytes(45));
+    Account waiting = accounts.get(15);
+    Duration minWait = Duration.ofSeconds(1);
+
+    assertThat(waiting.reserveBytes(LIMIT_BYTES / 2).isGranted()).isFalse();
+    assertThat(accounts).noneMatch(account -> account.isBlockingOthers(minWait));
+    nanos.set(minWait.toNanos());
+    accounts.get(0).reserveBytes(1);
+
+    assertThat(accounts).filteredOn(account -> !account.isBlockingOthers(minWait)).containsExactly(accounts.get(0), waiting);
   }
 
   @Test

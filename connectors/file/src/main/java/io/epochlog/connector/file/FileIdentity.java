@@ -24,6 +24,9 @@ final class FileIdentity {
 
   private record KnownFile(Path path, FileOffset offset) {}
 
+  /** A file without a saved offset, as the submission or an update has recorded it. */
+  private record ListedFile(Path path, long sizeBytes, long fingerprint) {}
+
   private record Prefix(Charset encoding, long byteCount) {}
 
   private FileIdentity() {}
@@ -33,6 +36,7 @@ final class FileIdentity {
     FileOptions options = FileOptions.parse(other.options());
     Map<Path, KnownFile> knownByPath = new HashMap<>();
     ListMultimap<Long, KnownFile> knownBySize = ArrayListMultimap.create();
+    ListMultimap<Long, ListedFile> listedBySize = ArrayListMultimap.create();
     for (Split split : other.splits()) {
       Path path = Locations.resolvePath(options.baseDirectory().resolve(split.id()));
       KnownFile known = new KnownFile(path, FileOffset.decode(split.offset()));
@@ -41,9 +45,15 @@ final class FileIdentity {
         knownByPath.put(path, known);
       } else if (other.active()) {
         knownByPath.put(path, known);
+        // The offsets that a table records of another cluster's job may precede its commits.
+        Long sizeBytes = options.fileSizes().get(split.id());
+        Long fingerprint = options.fileFingerprints().get(split.id());
+        if (sizeBytes != null && fingerprint != null) {
+          listedBySize.put(sizeBytes, new ListedFile(path, sizeBytes, fingerprint));
+        }
       }
     }
-    boolean comparesAll = (long) files.size() * knownBySize.size() <= MAX_PAIR_COUNT;
+    boolean comparesAll = (long) files.size() * (knownBySize.size() + listedBySize.size()) <= MAX_PAIR_COUNT;
     for (Path file : files) {
       // A file that was edited in place still has most of its rows.
       if (knownByPath.containsKey(Locations.resolvePath(file))) {
@@ -54,6 +64,14 @@ final class FileIdentity {
         continue;
       }
       long sizeBytes = Files.size(file);
+      Map<Long, Optional<Long>> fingerprintsBySize = new HashMap<>();
+      for (ListedFile listed : comparesAll ? listedBySize.values() : listedBySize.get(sizeBytes)) {
+        if (fingerprintsBySize
+            .computeIfAbsent(listed.sizeBytes, size -> FileSizes.readFingerprint(file, size))
+            .equals(Optional.of(listed.fingerprint))) {
+          return Optional.of("file %s, which has the lines of %s".formatted(file, listed.path));
+        }
+      }
       Map<Prefix, Optional<Integer>> fingerprints = new HashMap<>();
       for (KnownFile known : comparesAll ? knownBySize.values() : knownBySize.get(sizeBytes)) {
         Position position = known.offset.position();

@@ -1,5 +1,7 @@
 package io.epochlog.connector.file;
 
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.SortedMap;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -43,13 +45,15 @@ final class FileKeyCheck {
   private final List<String> files;
   private final List<OutputStream> partitions = new ArrayList<>();
 
+  private final SortedMap<Integer, String> errorsByFileIndex = new ConcurrentSkipListMap<>();
+
   private FileKeyCheck(Source source, Schema schema, List<String> files) {
     this.source = source;
     this.schema = schema;
     this.files = files;
   }
 
-  /** Names two of {@code files}, which are splits of {@code source}, that have a common key. */
+  /** Names two of {@code files}, which are splits of {@code source}, that have a common key, or one that has an error. */
   static Optional<String> findSharedKey(Source source, Schema schema, List<String> files)
       throws IOException {
     if (files.size() < 2) {
@@ -69,7 +73,10 @@ final class FileKeyCheck {
           return conflict;
         }
       }
-      return Optional.empty();
+      // A job resumes a corrected file without any command.
+      return check.errorsByFileIndex.values().stream()
+          .findFirst()
+          .map(error -> "the keys of all files must be compared first, but one cannot be read to its end: " + error);
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
@@ -86,7 +93,6 @@ final class FileKeyCheck {
     }
   }
 
-  /** Reads up to the file's first invalid record, at which the job stops too. */
   private void writeDigests(int fileIndex) {
     KeyHasher hasher = new KeyHasher(schema);
     RowBatch rows = new RowBatch(schema);
@@ -106,6 +112,7 @@ final class FileKeyCheck {
           partitions.get(Math.floorMod(hash, PARTITION_COUNT)).write(entry.array());
         }
       }
+      reader.getErrors().forEach(error -> errorsByFileIndex.put(fileIndex, error.message()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

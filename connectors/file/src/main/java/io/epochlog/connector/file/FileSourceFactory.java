@@ -51,7 +51,7 @@ public final class FileSourceFactory implements SourceFactory {
   public ConnectorOptions resolveOptions(ConnectorOptions options) {
     FileOptions parsed = FileOptions.parse(options);
     try {
-      return FileSizes.recordSizes(options, FileFinder.findFiles(parsed), Map.of());
+      return FileSizes.recordSizes(options, FileFinder.findFiles(parsed), Map.of(), Map.of());
     } catch (IOException e) {
       // discoverSplits reports it, after a misspelled key that may be its cause.
       return options;

@@ -42,7 +42,7 @@ final class FileUpdate {
         FileSizes.recordSizes(
             stored.recordEncodings(requested).withBaseDirectory(base),
             splitIds,
-            stored.fileSizes()),
+            stored.fileSizes(), stored.fileFingerprints()),
         addedIds);
   }
 

@@ -245,6 +245,34 @@ final class FileUpdateTest {
         .containsExactly("a.csv", "extended.csv", "unread.csv");
   }
 
+  @Test
+  void findsACopyOfAFileWhoseRecordedOffsetIsEmpty() throws IOException {
+    files.writeFile("a.csv", TEXT).resolveOptions();
+    List<Split> splits = List.of(new Split("a.csv", new VnodeRange(0, 1), ByteString.EMPTY));
+    SourceState recorded = new SourceState(files.getOptions(), splits, true, files.getSchema(), false);
+    Files.delete(directory.resolve("a.csv"));
+    files.writeFile("copy.csv", TEXT).writeFile("extended.csv", TEXT + "3,c\n");
+    files.writeFile("other.csv", TEXT.replace('2', '3'));
+
+    assertThat(listReplayedFiles(recorded)).contains("copy.csv", "extended.csv").doesNotContain("other.csv");
+  }
+
+  @Test
+  void comparesTheKeysOfSplitsThatThePathDoesNotMatch() throws IOException {
+    files.writeFile("a.csv", TEXT).writeFile("moved/b.csv", TEXT).setOption("path", "*.csv");
+
+    assertThat(files.createSource().findSharedKey(List.of("a.csv", "moved/b.csv")).orElseThrow())
+        .contains("have rows of the same key");
+  }
+
+  @Test
+  void provesNoKeysOfAFileThatHasAnError() throws IOException {
+    files.writeFile("a.csv", TEXT).writeFile("b.csv", "id,name\n8,x\n9x,y\n1,z\n");
+
+    assertThat(files.createSource().findSharedKey(List.of("a.csv", "b.csv")).orElseThrow())
+        .contains("cannot be read to its end", "b.csv");
+  }
+
   private SourceUpdate updateFrom(String jobDirectory, SourceState state) throws IOException {
     return factory.resolveUpdate(
         state,

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.source.fetch.TransactionOutcomes;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.kafka.common.ClientSettings;
@@ -45,7 +46,8 @@ public record KafkaOptions(
     DeadLetterOptions deadLetters,
     String consumerGroup,
     int topicCount,
-    TopicState state) {
+TransactionOutcomes transactionOutcomes,
+ TopicState state) {
   static final String PARTITIONS = "partitions";
   static final String KEY_ORDER_CHECK = "key_order_check";
   static final String ACCEPT_ORDER = "accept_order";
@@ -113,6 +115,7 @@ public record KafkaOptions(
         DeadLetterOptions.parse(options),
         options.getString("consumer_group", ""),
         (int) options.getLong(TOPIC_COUNT, 1),
+TransactionOutcomes.parse(options),
         state);
   }
 

@@ -145,9 +145,7 @@ final class LagMeter {
         sampleEnds.add(needsSample ? ends.get(partition) : 0);
       }
       List<PartitionPosition> reached =
-          TopicScan.sampleRecords(
-              options,
-              IsolationLevel.READ_UNCOMMITTED,
+          TopicScan.sampleTimestamps( options,
               starts,
               sampleEnds,
               (partition, chunk, index) -> {

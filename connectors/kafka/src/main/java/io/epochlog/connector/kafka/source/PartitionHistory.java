@@ -1,5 +1,10 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
+import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -26,11 +31,16 @@ public final class PartitionHistory {
   /** The integers that release 0.3.0 reads after that sample. */
   private static final int FORMER_INTEGER_COUNT = 5;
 
+  /** Precedes the open transactions of a partition without a claim. No job has its generation. */
+  private static final PlacementClaim VOID_CLAIM =
+      new PlacementClaim(-1, PlacementRules.ALL, /* isAgreed= */ false, /* isPartial= */ false);
+
   private final FieldHistory fields = new FieldHistory();
   private int formerPartitionerMask;
   private boolean isBehind;
   private long endOffsetSum;
   private @Nullable PlacementClaim claim;
+  private List<OpenTransaction> openTransactions = new ArrayList<>();
   private ByteString remainder;
 
   /** Reads the prefix of a split's offset, if it has one. */
@@ -50,7 +60,12 @@ public final class PartitionHistory {
       skipIntegers(input, FORMER_INTEGER_COUNT);
       isBehind = !input.isAtEnd() && input.readBool();
       claim = input.isAtEnd() ? null : PlacementClaim.readClaim(input);
+      claim = VOID_CLAIM.equals(claim) ? null : claim;
       endOffsetSum = input.isAtEnd() ? 0 : input.readInt64();
+      for (int count = input.isAtEnd() ? 0 : input.readInt32(); count > 0; count--) {
+        openTransactions.add(
+            new OpenTransaction(input.readInt64(), input.readInt32(), input.readInt64(), input.readSInt64()));
+      }
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -64,7 +79,7 @@ public final class PartitionHistory {
 
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
-    boolean hasSuffix = isBehind || claim != null;
+    boolean hasSuffix = isBehind || claim != null || !openTransactions.isEmpty();
     if (fields.isEmpty() && !hasSuffix) {
       return offset;
     }
@@ -82,9 +97,16 @@ public final class PartitionHistory {
         writeIntegers(output, 0, -1, 0, 0, 0);
         output.writeBoolNoTag(isBehind);
       }
-      if (claim != null) {
-        claim.writeClaim(output);
+      if (claim != null || !openTransactions.isEmpty()) {
+        Objects.requireNonNullElse(claim, VOID_CLAIM).writeClaim(output);
         output.writeInt64NoTag(endOffsetSum);
+      }
+      if (!openTransactions.isEmpty()) {
+        output.writeInt32NoTag(openTransactions.size());
+        for (OpenTransaction open : openTransactions) {
+          writeIntegers(output, open.producerId(), open.producerEpoch(), open.firstOffset());
+          output.writeSInt64NoTag(open.nextEpochOffset());
+        }
       }
       output.flush();
     } catch (IOException e) {
@@ -108,6 +130,18 @@ public final class PartitionHistory {
 
   void setClaim(PlacementClaim newClaim) {
     claim = newClaim;
+  }
+
+  /** Returns the transactions with saved or skipped records, or an omitted marker, and no known end. */
+  List<OpenTransaction> getOpenTransactions() {
+    return List.copyOf(openTransactions);
+  }
+
+  /** Returns whether that changes the prefix. */
+  boolean setOpenTransactions(List<OpenTransaction> transactions) {
+    boolean isChanged = !transactions.equals(openTransactions);
+    openTransactions = transactions;
+    return isChanged;
   }
 
   /** Returns whether unread records were known to exist while the topic had the job's count. */

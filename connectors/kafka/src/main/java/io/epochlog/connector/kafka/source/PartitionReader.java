@@ -126,6 +126,7 @@ final class PartitionReader {
   }
 
   ByteString getOffset() {
+ updateOpenTransactions();
     if (placement != null
         && (encodedOffset == null || !placement.getClaim().equals(encodedClaim))) {
       encodedClaim = placement.getClaim();
@@ -138,9 +139,12 @@ final class PartitionReader {
     return encodedOffset;
   }
 
-  /** Returns whether the next record waits for a request, such as its backup or its schema. */
+  /**
+   * Returns whether the next record waits for a request, such as its backup or its schema, or is
+   * known to exist, and waits for its fetch or the next poll.
+   */
   boolean isBlocked() {
-    return blocked;
+    return blocked || (queue != null && position.offset() < queue.getStableOffset());
   }
 
   boolean isFinished() {
@@ -186,7 +190,7 @@ final class PartitionReader {
         && !letters.isFull()
         && System.nanoTime() - resumeNanos >= 0
         && (rejection == null || isRetryDue())) {
-      queue = fetcher.openQueue(partition, position, inputListener);
+      queue = fetcher.openCheckedQueue(partition, position, history.getOpenTransactions(), inputListener);
       recordIndex = 0;
     }
     int recordCount = 0;
@@ -215,9 +219,17 @@ final class PartitionReader {
   }
 
   void closeQueue() {
+ updateOpenTransactions();
     if (queue != null) {
       fetcher.closeQueue(queue);
       queue = null;
+    }
+  }
+
+  /** The queue is ahead, and has verified each transaction that it no longer lists. */
+  private void updateOpenTransactions() {
+    if (queue != null && history.setOpenTransactions(queue.getOpenTransactions(position.offset()))) {
+      encodedOffset = null;
     }
   }
 

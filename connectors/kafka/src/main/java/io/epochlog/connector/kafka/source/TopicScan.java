@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.client.memory.MemoryPool;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SplitError;
@@ -36,6 +37,12 @@ public final class TopicScan {
 
   /** Longer than a producer's default {@code transaction.timeout.ms}. */
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  /**
+   * Bounds the scans of this process, such as those of a worker's monitors, by half of the heap that
+   * its budget leaves free. They cannot use their job's account, which a job at its cap may exhaust.
+   */
+  static final MemoryPool SCAN_MEMORY = new MemoryPool(Runtime.getRuntime().maxMemory() / 16, System::nanoTime);
 
   /** Receives each partition's records in order. */
   public interface RecordVisitor {
@@ -83,7 +90,7 @@ public final class TopicScan {
         new TopicScan(
             new TopicGuard(options), new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE);
     scan.fetcher.setIsolationLevel(isolationLevel);
-    throwFailure(scan.readPartitions(0, 1, Long.MAX_VALUE));
+    throwFailure(scan.readWithinPool(Long.MAX_VALUE));
   }
 
   /**
@@ -131,26 +138,25 @@ public final class TopicScan {
    */
   public static List<PartitionPosition> sampleRecords(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
-    return sampleRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
+    TopicScan scan = createSample(options, starts, ends, visitor);
+    var _ = scan.readWithinPool(SAMPLE_TIMEOUT.toNanos());
+    return scan.positions;
   }
 
-  /** Samples the records that {@code isolationLevel} shows. */
-  public static List<PartitionPosition> sampleRecords(
-      KafkaOptions options,
-      IsolationLevel isolationLevel,
-      List<Long> starts,
-      List<Long> ends,
-      RecordVisitor visitor) {
-    TopicScan scan =
-        new TopicScan(
-            new TopicGuard(options),
-            new ArrayList<>(createPositions(starts)),
-            ends,
-            visitor,
-            SAMPLE_BYTES);
-    scan.fetcher.setIsolationLevel(isolationLevel);
-    var _ = scan.readPartitions(0, 1, SAMPLE_TIMEOUT.toNanos());
+  /** Samples only offsets and timestamps, also of uncommitted records. */
+  static List<PartitionPosition> sampleTimestamps(
+      KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
+    TopicScan scan = createSample(options, starts, ends, visitor);
+    scan.fetcher.setIsolationLevel(IsolationLevel.READ_UNCOMMITTED);
+    scan.fetcher.omitContents();
+    var _ = scan.readWithinPool(SAMPLE_TIMEOUT.toNanos());
     return scan.positions;
+  }
+
+  private static TopicScan createSample(
+      KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
+    return new TopicScan(
+        new TopicGuard(options), new ArrayList<>(createPositions(starts)), ends, visitor, SAMPLE_BYTES);
   }
 
   public static List<PartitionPosition> createPositions(List<Long> offsets) {
@@ -169,6 +175,13 @@ public final class TopicScan {
   private static void throwFailure(Optional<String> failure) throws IOException {
     if (failure.isPresent()) {
       throw new IOException(failure.orElseThrow());
+    }
+  }
+
+  private Optional<String> readWithinPool(long timeoutNanos) {
+    try (MemoryPool.Account account = SCAN_MEMORY.openAccount()) {
+      fetcher.setMemoryAccount(account);
+      return readPartitions(0, 1, timeoutNanos);
     }
   }
 

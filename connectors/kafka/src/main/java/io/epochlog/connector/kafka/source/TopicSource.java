@@ -218,9 +218,7 @@ final class TopicSource {
         .toList();
   }
 
-  /**
-   * The monitor's scans have no memory account, because a job at its cap may hold all of its share.
-   */
+  /** The monitors of all jobs share the small pool of {@link TopicScan}. */
   private static ConnectorOptions limitFetches(ConnectorOptions options, int bytesPerPartition) {
     return options
         .withOption("buffer_size", "1MiB")

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
+import com.google.common.collect.Iterables;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -353,6 +355,55 @@ class KafkaSourceTest extends SourceContract {
 
     assertThat(account.getLargestRequestBytes()).isBetween(900_000L, 3_000_000L);
     await("the release of all memory").until(() -> account.getRequestCount() == 0);
+  }
+
+  /** The worker would otherwise take an empty buffer for a drained source, and sleep. */
+  @Test
+  void hasBlockedInputWhileABacklogExceedsItsBuffer() throws Exception {
+    SourceSetup setup = createTopic(1).setOption("buffer_size", "1KiB").setOption("properties.max.partition.fetch.bytes", "1");
+    topic.sendValues(0, formatRows(0, 1));
+    topic.sendValues(0, formatRows(1, 2));
+    SourceDriver driver = openReader(setup.createSource(SCHEMA));
+
+    assertThat(driver.pollRows(1).getReader().hasBlockedInput()).isTrue();
+    driver.pollRows(2).pollUntil("the end of the backlog", 3, () -> !driver.getReader().hasBlockedInput());
+  }
+
+  @Test
+  void savesATransactionWhoseMarkerIsNotFetchedWithTheOffset() throws Exception {
+    SourceSetup setup = createTopic(1).setOption("properties.max.partition.fetch.bytes", "1");
+    KafkaProducer<String, String> first = topic.createProducer();
+    KafkaProducer<String, String> second = topic.createProducer();
+    for (KafkaProducer<String, String> producer : List.of(first, second)) {
+      producer.beginTransaction();
+      producer.send(topic.createRecord(0, null, formatRow(1))).get();
+    }
+    // The open second transaction hides this marker.
+    first.commitTransaction();
+    SourceDriver driver = openReader(setup.createSource(SCHEMA)).pollRows(1);
+
+    assertThat(readOpenTransactions(driver)).extracting(OpenTransaction::firstOffset).containsExactly(0L);
+    second.commitTransaction();
+    driver.pollUntil("both markers", 2, () -> readOpenTransactions(driver).isEmpty());
+  }
+
+  private static List<OpenTransaction> readOpenTransactions(SourceDriver driver) {
+    return new PartitionHistory(Iterables.getOnlyElement(driver.getReader().getOffsets().values())).getOpenTransactions();
+  }
+
+  @Test
+  void scanReservesTheMemoryOfItsRecords() throws Exception {
+    SourceSetup setup = createTopic(1);
+    topic.sendValues(0, List.of(" ".repeat(500_000)));
+    List<Long> freeByteCounts = new ArrayList<>();
+
+    TopicScan.scanRecords(
+        KafkaOptions.parse(setup.resolveOptions()),
+        TopicScan.createPositions(List.of(0L)),
+        List.of(1L),
+        (_, _, _) -> freeByteCounts.add(TopicScan.SCAN_MEMORY.getFreeBytes()));
+
+    await("the release of the record").until(() -> TopicScan.SCAN_MEMORY.getFreeBytes() >= freeByteCounts.getFirst() + 500_000);
   }
 
   @Test

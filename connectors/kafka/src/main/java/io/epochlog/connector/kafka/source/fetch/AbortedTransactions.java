@@ -17,7 +17,10 @@ final class AbortedTransactions {
       new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
   private final Set<Long> producerIds = new HashSet<>();
 
-  AbortedTransactions(PartitionData fetched) {
+  private final TransactionOutcomes outcomes;
+
+  AbortedTransactions(PartitionData fetched, TransactionOutcomes outcomes) {
+this.outcomes = outcomes;
     if (fetched.abortedTransactions() != null) {
       pending.addAll(fetched.abortedTransactions());
     }
@@ -29,7 +32,7 @@ final class AbortedTransactions {
       producerIds.add(pending.remove().producerId());
     }
     if (!batch.isControlBatch()) {
-      return !batch.isTransactional() || !producerIds.contains(batch.producerId());
+      return !batch.isTransactional() || outcomes.findOutcome(batch.producerId(), batch.producerEpoch()).orElse(!producerIds.contains(batch.producerId()));
     }
     for (Record marker : batch) {
       if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.connector.text.JsonObjectParser;
@@ -35,6 +36,12 @@ public final class BatchDecoder implements AutoCloseable {
   private final Iterator<? extends RecordBatch> batches;
   private final AbortedTransactions transactions;
   private final GapPolicy gaps;
+  private final MarkerCheck markers;
+  private final boolean omitsContents;
+private final int leaderEpoch;
+
+  /** Its position is that of the next batch. */
+  private final ByteBuffer batchBuffer;
   private final BufferSupplier buffers = BufferSupplier.create();
   private final int recordLimitBytes;
   private final int chunkBytes;
@@ -53,17 +60,31 @@ public final class BatchDecoder implements AutoCloseable {
   private byte[] data = NO_DATA;
   private int dataBytes;
   private int largestRecordBytes;
+  private int blockBytes;
   private boolean finished;
   private @Nullable String stopCause;
+private @Nullable OpenTransaction unverifiedTransaction;
 
-  /** Creates a decoder that finishes early, before a record above {@code recordLimitBytes}. */
+  /**
+   * What a decoder returns.
+   *
+   * @param recordLimitBytes it finishes early before a larger record, or a block of twice that size
+   * @param omitsContents whether each entry has only its offset and timestamp
+   * @param leaderEpoch the partition's epoch at the request, or -1 if it is unknown
+   */
+  record Options(TransactionOutcomes outcomes, int recordLimitBytes, boolean omitsContents, int leaderEpoch) {}
+
   BatchDecoder(
-      PartitionData fetched, PartitionPosition start, GapPolicy gaps, int recordLimitBytes) {
+      PartitionData fetched, PartitionPosition start, GapPolicy gaps, MarkerCheck markers, Options options) {
     this.gaps = gaps;
-    this.recordLimitBytes = recordLimitBytes;
+    this.markers = markers;
+    recordLimitBytes = options.recordLimitBytes();
+    omitsContents = options.omitsContents();
+leaderEpoch = options.leaderEpoch();
+    batchBuffer = ((MemoryRecords) FetchResponse.recordsOrFail(fetched)).buffer().slice();
     partition = fetched.partitionIndex();
     batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
-    transactions = new AbortedTransactions(fetched);
+    transactions = new AbortedTransactions(fetched, options.outcomes());
     long estimatedBytes = (long) ASSUMED_COMPRESSION_RATIO * FetchResponse.recordsSize(fetched);
     chunkBytes = Math.clamp(estimatedBytes, 1, Math.min(CHUNK_BYTES, recordLimitBytes));
     position = start;
@@ -79,9 +100,19 @@ public final class BatchDecoder implements AutoCloseable {
     return stopCause;
   }
 
-  /** Returns the size of the largest record so far, also if it was above the limit. */
+  /** Returns the record limit that the batches so far need, also if it is above this decoder's. */
   int getLargestRecordBytes() {
     return largestRecordBytes;
+  }
+
+  /** Returns the transaction before which the decoder has finished, because its marker is unseen. */
+  @Nullable OpenTransaction getUnverifiedTransaction() {
+    return unverifiedTransaction;
+  }
+
+  /** Returns the heap in which the open batch is decompressed as a whole, or 0. */
+  int getBlockBytes() {
+    return records == null ? 0 : Math.min(blockBytes, 2 * recordLimitBytes);
   }
 
   /** Returns the next chunk, which may be empty. It takes at most about the record limit. */
@@ -144,6 +175,17 @@ public final class BatchDecoder implements AutoCloseable {
     }
     RecordBatch batch = batches.next();
     batch.ensureValid();
+    stopCause = markers.findStopCause(batch.baseOffset(), nextOffset).orElse(null);
+    blockBytes = RecordStream.computeBlockBytes(batch, batchBuffer.slice(batchBuffer.position(), batch.sizeInBytes()));
+    batchBuffer.position(batchBuffer.position() + batch.sizeInBytes());
+    int requiredLimitBytes = Math.min(MAX_RECORD_BYTES, Math.ceilDiv(blockBytes, 2));
+    largestRecordBytes = Math.max(largestRecordBytes, requiredLimitBytes);
+    unverifiedTransaction =
+        stopCause == null ? markers.findUnverifiedTransaction(batch, leaderEpoch).orElse(null) : null;
+    finished = stopCause != null || unverifiedTransaction != null || requiredLimitBytes > recordLimitBytes;
+    if (finished) {
+      return;
+    }
     batchEpoch = batch.partitionLeaderEpoch();
     batchEnd = batch.nextOffset();
     storedBytesPerOffset = batch.sizeInBytes() / (double) (batchEnd - batch.baseOffset());
@@ -166,7 +208,7 @@ public final class BatchDecoder implements AutoCloseable {
 
   /** Returns false if the record needs another chunk, or a decoder with a higher limit. */
   private boolean appendRecord(RecordStream record) throws IOException {
-    boolean omitted = record.getRecordBytes() > MAX_RECORD_BYTES;
+    boolean omitted = omitsContents || record.getRecordBytes() > MAX_RECORD_BYTES;
     int recordBytes = omitted ? 0 : record.getRecordBytes();
     largestRecordBytes = Math.max(largestRecordBytes, recordBytes);
     finished = recordBytes > recordLimitBytes;

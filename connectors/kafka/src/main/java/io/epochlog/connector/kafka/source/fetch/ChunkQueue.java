@@ -1,5 +1,8 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import java.util.Objects;
+import java.util.List;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import java.util.Queue;
@@ -22,6 +25,10 @@ public final class ChunkQueue {
   private boolean wasThrottled;
   private volatile long confirmedHighWatermark = -1;
   private volatile long endOffsetSum;
+  private volatile long stableOffset = -1;
+
+  /** Null if the markers are not checked. */
+  private volatile @Nullable MarkerCheck markers;
 
   ChunkQueue(TopicPartition partition, PartitionPosition start, Runnable inputListener) {
     this.partition = partition;
@@ -47,6 +54,42 @@ public final class ChunkQueue {
     }
     fetchPosition = chunk.getEnd();
     chunks.add(new QueuedChunk(chunk, memory));
+  }
+
+  /** Precedes the chunks of {@code fetched}, if they are decoded at all. */
+  void scanResponse(PartitionData fetched, TransactionOutcomes outcomes) {
+    stableOffset = fetched.lastStableOffset();
+    MarkerCheck earlier = markers;
+    if (earlier != null) {
+      markers = earlier.scanBatches(fetched, outcomes);
+    }
+  }
+
+  MarkerCheck getMarkers() {
+    return Objects.requireNonNullElse(markers, MarkerCheck.NONE);
+  }
+
+  /** Discards what is known about the batches after the fetch position, which may have changed. */
+  void restartMarkerCheck() {
+    MarkerCheck earlier = markers;
+    if (earlier != null) {
+      markers = earlier.restartAt(getFetchPosition().offset());
+    }
+  }
+
+  /** Returns the end of the committed records at the last response that had any, or -1. */
+  public long getStableOffset() {
+    return stableOffset;
+  }
+
+  /** Returns the transactions that a reader at {@code offset} must pass to its successor. */
+  public List<OpenTransaction> getOpenTransactions(long offset) {
+    return getMarkers().restartAt(offset).openTransactions();
+  }
+
+  /** Starts to check the markers, also those of {@code openTransactions}. */
+  void startMarkerCheck(List<OpenTransaction> openTransactions) {
+    markers = new MarkerCheck(openTransactions, getFetchPosition().offset());
   }
 
   /** Returns the end of the partition when {@link MetadataCheck} last passed records, or -1. */

@@ -30,8 +30,9 @@ final class FetchMemory {
     return (int) Math.min(BatchDecoder.MAX_RECORD_BYTES, decodeBytes / COPIES_PER_RECORD);
   }
 
-  synchronized boolean canAddChunk() {
-    return queuedBytes + getRecordLimitBytes() <= decodeBytes;
+  /** Returns whether a chunk fits beside a decompressor that holds {@code blockBytes}. */
+  synchronized boolean canAddChunk(int blockBytes) {
+    return queuedBytes + getRecordLimitBytes() + blockBytes <= decodeBytes;
   }
 
   synchronized void addChunk(RecordChunk chunk) {

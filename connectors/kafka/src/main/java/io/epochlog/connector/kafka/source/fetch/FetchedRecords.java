@@ -54,18 +54,29 @@ final class FetchedRecords implements AutoCloseable {
   boolean queueChunks(Fetcher fetcher) {
     while (!partitions.isEmpty()
         && memory.isGranted()
-        && memory.canAddChunk()
+        && memory.canAddChunk(decoder == null ? 0 : decoder.getBlockBytes())
         && fetcher.hasCapacity()) {
       PartitionCursor cursor = partitions.firstEntry().getKey();
       PartitionData fetched = partitions.firstEntry().getValue();
       if (decoder == null) {
+        if (!cursor.scanResponse(fetched)) {
+          cursor.finishFetch(horizon, fetched.lastStableOffset());
+          partitions.remove(cursor);
+          continue;
+        }
         decoder =
-            new BatchDecoder(fetched, cursor.getPosition(), gaps, memory.getRecordLimitBytes());
+            new BatchDecoder(
+                fetched,
+                cursor.getPosition(),
+                gaps,
+                cursor.getQueue().getMarkers(),
+                fetcher.createDecoderOptions(memory.getRecordLimitBytes(), cursor.getLeaderEpoch()));
       }
       boolean queueOpen = fetcher.addChunk(cursor.getQueue(), decoder.decodeChunk(), memory);
       if (decoder.isFinished() || !queueOpen) {
         cursor.recordLargestRecord(decoder.getLargestRecordBytes());
-        String stopCause = decoder.getStopCause();
+        cursor.setUnverifiedTransaction(decoder.getUnverifiedTransaction());
+String stopCause = decoder.getStopCause();
         if (stopCause == null) {
           cursor.finishFetch(horizon, fetched.lastStableOffset());
         } else {

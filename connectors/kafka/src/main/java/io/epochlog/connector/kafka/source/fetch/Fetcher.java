@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.SplitError;
@@ -37,6 +38,7 @@ public final class Fetcher {
   private long unannouncedBytes;
 
   private boolean running;
+  private volatile boolean omitsContents;
   private Runnable changeListener = () -> {};
   private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
   private volatile FetchSchedule schedule = FetchSchedule.IMMEDIATE;
@@ -70,6 +72,15 @@ public final class Fetcher {
     isolationLevel = newLevel;
   }
 
+  /** Makes each entry hold only its offset and timestamp, so that no record is copied. */
+  public void omitContents() {
+    omitsContents = true;
+  }
+
+  BatchDecoder.Options createDecoderOptions(int recordLimitBytes, int leaderEpoch) {
+    return new BatchDecoder.Options(options.transactionOutcomes(), recordLimitBytes, omitsContents, leaderEpoch);
+  }
+
   IsolationLevel getIsolationLevel() {
     return isolationLevel;
   }
@@ -93,6 +104,15 @@ public final class Fetcher {
     }
     queues.add(queue);
     changeListener.run();
+    return queue;
+  }
+
+  /** Like {@link #openQueue}, and stops at an omitted marker, also of one of {@code openTransactions}. */
+  public synchronized ChunkQueue openCheckedQueue(
+      int partition, PartitionPosition start, List<OpenTransaction> openTransactions, Runnable inputListener) {
+    ChunkQueue queue = openQueue(partition, start, inputListener);
+    // The fetch thread needs this object's lock to see the queue.
+    queue.startMarkerCheck(openTransactions);
     return queue;
   }
 

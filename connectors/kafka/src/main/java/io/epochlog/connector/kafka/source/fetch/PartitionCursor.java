@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.connector.kafka.source.KafkaOptions;
@@ -50,6 +51,9 @@ final class PartitionCursor {
 
   private long horizonOffset;
 
+  /** While it is set, the fetches only search for its marker. */
+  private @Nullable OpenTransaction unverifiedTransaction;
+
   PartitionCursor(KafkaOptions options, Fetcher fetcher, ChunkQueue queue) {
     this.options = options;
     this.fetcher = fetcher;
@@ -67,6 +71,32 @@ final class PartitionCursor {
   /** Returns the position of the next fetch. */
   PartitionPosition getPosition() {
     return queue.getFetchPosition().withLossCount(options.state().baseline().getLossCount());
+  }
+
+  /** Returns the offset of the next request, which is ahead of the position in a search for a marker. */
+  long getRequestOffset() {
+    return unverifiedTransaction == null ? getPosition().offset() : queue.getMarkers().endOffset();
+  }
+
+  /** Returns the leader epoch of the last request, or -1. */
+  int getLeaderEpoch() {
+    return validatedEpoch.orElse(PartitionPosition.NO_EPOCH);
+  }
+
+  /** Scans the markers of a response, and returns whether its records are those at the position. */
+  boolean scanResponse(PartitionData fetched) {
+    queue.scanResponse(fetched, options.transactionOutcomes());
+    if (unverifiedTransaction == null) {
+      return true;
+    }
+    if (!queue.getMarkers().openTransactions().contains(unverifiedTransaction)) {
+      unverifiedTransaction = null;
+    }
+    return false;
+  }
+
+  void setUnverifiedTransaction(@Nullable OpenTransaction transaction) {
+    unverifiedTransaction = transaction;
   }
 
   int getLargestRecordBytes() {
@@ -110,6 +140,10 @@ final class PartitionCursor {
   }
 
   void markValidated(Optional<Integer> leaderEpoch) {
+    if (!leaderEpoch.equals(validatedEpoch)) {
+      // Another leader may have other batches after the position.
+      restartMarkerCheck();
+    }
     validatedEpoch = leaderEpoch;
     state = State.IDLE;
   }
@@ -204,6 +238,11 @@ final class PartitionCursor {
 
   /** Handles a position that lies outside the leader's log. */
   void handleMissingOffset() throws IOException {
+    if (unverifiedTransaction != null) {
+      restartMarkerCheck();
+      scheduleRetry();
+      return;
+    }
     PartitionPosition position = getPosition();
     long acceptedOffset = options.state().baseline().getAcceptedOffset(getPartition());
     if (position.offset() < acceptedOffset) {
@@ -259,7 +298,13 @@ final class PartitionCursor {
     PartitionPosition position = getPosition();
     int epoch = leaderEpoch.filter(_ -> offset > 0).orElse(PartitionPosition.NO_EPOCH);
     queuePosition(position.withOffset(offset, epoch, position.missingCount()));
+    restartMarkerCheck();
     state = State.IDLE;
+  }
+
+  private void restartMarkerCheck() {
+    unverifiedTransaction = null;
+    queue.restartMarkerCheck();
   }
 
   private void queuePosition(PartitionPosition position) {

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import com.google.common.primitives.Ints;
+import org.apache.kafka.common.record.internal.CompressionType;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
 import java.io.EOFException;
@@ -20,6 +22,11 @@ import org.apache.kafka.common.utils.internals.ByteUtils;
  * record's size and offset before any memory is allocated for it, and can skip it without any.
  */
 final class RecordStream implements AutoCloseable {
+  /** The framing of the Java client's Snappy streams begins with this magic and two versions. */
+  private static final long FRAMED_MAGIC = 0x82534E4150505900L;
+
+  private static final int FRAMED_HEADER_BYTES = 16;
+
   private final DefaultRecordBatch batch;
   private final CountingInputStream input;
   private int remainingCount;
@@ -32,6 +39,37 @@ final class RecordStream implements AutoCloseable {
     this.batch = batch instanceof DefaultRecordBatch current ? current : convertLegacyBatch(batch);
     input = new CountingInputStream(this.batch.recordInputStream(buffers));
     remainingCount = this.batch.countOrNull();
+  }
+
+  /**
+   * Returns the heap that the decompression of {@code batch}, which has the bytes {@code stored},
+   * takes at once. Snappy needs a whole block, and librdkafka writes a batch as one.
+   */
+  static int computeBlockBytes(RecordBatch batch, ByteBuffer stored) {
+    if (batch.compressionType() != CompressionType.SNAPPY || !(batch instanceof DefaultRecordBatch)) {
+      return 0;
+    }
+    stored.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+    if (stored.remaining() < FRAMED_HEADER_BYTES || stored.getLong(stored.position()) != FRAMED_MAGIC) {
+      return addBlockBytes(stored);
+    }
+    int maxBytes = 0;
+    stored.position(stored.position() + FRAMED_HEADER_BYTES);
+    while (stored.remaining() > Integer.BYTES) {
+      int length = stored.getInt();
+      if (length <= 0 || length > stored.remaining()) {
+        // The decompressor judges it.
+        break;
+      }
+      maxBytes = Math.max(maxBytes, addBlockBytes(stored.slice(stored.position(), length)));
+      stored.position(stored.position() + length);
+    }
+    return maxBytes;
+  }
+
+  /** Adds the size of {@code block}, which the decompressor copies, to the size that it declares. */
+  private static int addBlockBytes(ByteBuffer block) {
+    return Ints.saturatedCast(block.remaining() + Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(block)));
   }
 
   /** Moves to the next record, and returns whether there is one. */

@@ -1,5 +1,11 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import com.google.common.hash.Hashing;
+import org.xerial.snappy.Snappy;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import java.nio.ByteBuffer;
+import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -106,7 +112,56 @@ class BatchDecoderTest {
     }
   }
 
-  /** The broker lists no aborted transaction, since the next one's commit marker ends it too. */
+  @Test
+  void copiesNoRecordForItsTimestamp() {
+    MemoryRecords batch =
+        MemoryRecords.withRecords(11L, Compression.zstd().build(), new SimpleRecord(5, new byte[4 << 20]));
+
+    try (BatchDecoder decoder =
+        createDecoder(batch, new BatchDecoder.Options(OPTIONS.transactionOutcomes(), 1 << 16, /* omitsContents= */ true, /* leaderEpoch= */ -1))) {
+      RecordChunk chunk = decoder.decodeChunk();
+
+      assertThat(chunk.getEntry(0).timestampMillis()).isEqualTo(5);
+      assertThat(decoder.getLargestRecordBytes()).isZero();
+    }
+  }
+
+  /** librdkafka compresses a batch as one block, without the framing of the Java client. */
+  @Test
+  void opensASnappyBlockOnlyWithinItsLimit() throws IOException {
+    SimpleRecord[] records = new SimpleRecord[4000];
+    Arrays.fill(records, new SimpleRecord(new byte[1000]));
+    MemoryRecords batch = compressAsOneBlock(MemoryRecords.withRecords(11L, Compression.NONE, records));
+
+    int requiredBytes;
+    try (BatchDecoder decoder = createDecoder(batch)) {
+      assertThat(decoder.decodeChunk().getEnd().offset()).isEqualTo(11);
+      assertThat(decoder.isFinished()).isTrue();
+      assertThat(decoder.getStopCause()).isNull();
+      requiredBytes = decoder.getLargestRecordBytes();
+    }
+    try (BatchDecoder decoder =
+        createDecoder(batch, new BatchDecoder.Options(OPTIONS.transactionOutcomes(), requiredBytes, /* omitsContents= */ false, /* leaderEpoch= */ -1))) {
+      assertThat(decoder.decodeChunk().getRecordCount()).isPositive();
+      assertThat(decoder.getBlockBytes()).isBetween(4_000_000, 2 * requiredBytes);
+    }
+  }
+
+  private static MemoryRecords compressAsOneBlock(MemoryRecords plain) throws IOException {
+    int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+    byte[] bytes = Utils.toArray(plain.buffer());
+    byte[] block = Snappy.compress(Arrays.copyOfRange(bytes, headerBytes, bytes.length));
+    ByteBuffer batch = ByteBuffer.allocate(headerBytes + block.length).put(bytes, 0, headerBytes).put(block);
+    // These are the length, the attributes, and the checksum of all that follows it.
+    batch.putInt(8, batch.capacity() - 12).putShort(21, CompressionType.SNAPPY.id);
+    batch.putInt(17, Hashing.crc32c().hashBytes(batch.array(), 21, batch.capacity() - 21).asInt());
+    return MemoryRecords.readableRecords(batch.flip());
+  }
+
+  /**
+   * The broker lists no aborted transaction, since the next one's commit marker ends it too. Before
+   * the transaction protocol of Kafka 4, that one has the same producer epoch.
+   */
   @Test
   void expectedFailureBrokerHasLostAnAbortMarker() {
     MemoryRecords aborted =
@@ -136,6 +191,10 @@ class BatchDecoderTest {
   }
 
   private static BatchDecoder createDecoder(MemoryRecords batch) {
+    return createDecoder(batch, new BatchDecoder.Options(OPTIONS.transactionOutcomes(), 1 << 20, /* omitsContents= */ false, /* leaderEpoch= */ -1));
+  }
+
+  private static BatchDecoder createDecoder(MemoryRecords batch, BatchDecoder.Options options) {
     return new BatchDecoder(
         new PartitionData().setRecords(batch),
         new PartitionPosition(11, PartitionPosition.NO_EPOCH),
@@ -146,6 +205,7 @@ class BatchDecoderTest {
             0,
             0,
             /* hasClusterTime= */ false),
-        1 << 20);
+        new MarkerCheck(List.of(), 11).scanBatches(new PartitionData().setRecords(batch), options.outcomes()),
+        options);
   }
 }

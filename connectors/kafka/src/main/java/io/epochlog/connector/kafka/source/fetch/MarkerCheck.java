@@ -1,0 +1,122 @@
+package io.epochlog.connector.kafka.source.fetch;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
+
+/**
+ * Finds, in the batch headers of one response, a transaction whose marker Kafka has omitted
+ * (KAFKA-20734). The broker gives its records the outcome of the producer's next transaction. Under
+ * the transaction protocol of Kafka 4, that one has a later producer epoch.
+ *
+ * <p>Kafka omits a marker only while the partition has no leader. So only the records of an ended
+ * leader epoch wait until their marker has been seen, for which the fetches run ahead.
+ *
+ * @param openTransactions those without a marker before {@code endOffset}
+ * @param endOffset follows the last batch that has been scanned
+ */
+record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
+  static final MarkerCheck NONE = new MarkerCheck(List.of(), 0);
+
+  /** Returns the check that scans the batches from {@code offset} again. */
+  MarkerCheck restartAt(long offset) {
+    return new MarkerCheck(
+        openTransactions.stream().filter(open -> open.lacksMarker() || open.firstOffset() < offset).toList(),
+        offset);
+  }
+
+  /** Returns the check after those batches of {@code fetched} that follow {@link #endOffset}. */
+  MarkerCheck scanBatches(PartitionData fetched, TransactionOutcomes outcomes) {
+    List<OpenTransaction> unmarked = new ArrayList<>();
+    Map<Long, OpenTransaction> openByProducer = new LinkedHashMap<>();
+    for (OpenTransaction transaction : openTransactions) {
+      if (transaction.lacksMarker()) {
+        unmarked.add(transaction);
+      } else {
+        openByProducer.put(transaction.producerId(), transaction);
+      }
+    }
+
+    long nextOffset = endOffset;
+    try {
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+        if (batch.nextOffset() <= nextOffset) {
+          continue;
+        }
+        if (batch.baseOffset() > nextOffset) {
+          // Compaction may have removed a marker, after all records of its transaction.
+          openByProducer.clear();
+        }
+        if (batch.isControlBatch()) {
+          openByProducer.remove(batch.producerId());
+        } else if (batch.isTransactional() && batch.countOrNull() > 0) {
+          addBatch(batch, openByProducer, unmarked);
+        }
+        nextOffset = batch.nextOffset();
+      }
+    } catch (KafkaException _) {
+      // No record waits for a later marker, so that the decoder reaches the corrupt batch.
+      openByProducer.clear();
+    }
+
+    unmarked.addAll(openByProducer.values());
+    unmarked.removeIf(open -> outcomes.findOutcome(open.producerId(), open.producerEpoch()).isPresent());
+    return new MarkerCheck(List.copyOf(unmarked), nextOffset);
+  }
+
+  /** Returns the transaction of {@code batch}, if its marker must be seen before its records. */
+  Optional<OpenTransaction> findUnverifiedTransaction(RecordBatch batch, int leaderEpoch) {
+    if (batch.partitionLeaderEpoch() >= leaderEpoch || !batch.isTransactional()) {
+      return Optional.empty();
+    }
+    return openTransactions.stream()
+        .filter(open -> open.producerId() == batch.producerId() && open.firstOffset() <= batch.baseOffset())
+        .findFirst();
+  }
+
+  private static void addBatch(
+      RecordBatch batch, Map<Long, OpenTransaction> openByProducer, List<OpenTransaction> unmarked) {
+    OpenTransaction open = openByProducer.get(batch.producerId());
+    if (open != null && open.producerEpoch() == batch.producerEpoch()) {
+      return;
+    }
+    if (open != null && unmarked.stream().noneMatch(known -> known.formatId().equals(open.formatId()))) {
+      batch.ensureValid();
+      unmarked.add(
+          new OpenTransaction(open.producerId(), open.producerEpoch(), open.firstOffset(), batch.baseOffset()));
+    }
+    openByProducer.put(
+        batch.producerId(), new OpenTransaction(batch.producerId(), batch.producerEpoch(), batch.baseOffset(), -1));
+  }
+
+  /** Says why the partition must stop at {@code offset}, before the batch at {@code batchOffset}. */
+  Optional<String> findStopCause(long batchOffset, long offset) {
+    return openTransactions.stream()
+        .filter(open -> open.lacksMarker() && open.firstOffset() <= batchOffset)
+        .min(Comparator.comparingLong(OpenTransaction::firstOffset))
+        .map(open -> describeOmission(open, offset));
+  }
+
+  private static String describeOmission(OpenTransaction open, long offset) {
+    return "Kafka has omitted the marker of the transaction of producer %d, epoch %d, between offsets %d and %d, so its outcome is unknown; find it out from the producer, add \"%s\" to %s or %s in the source, and run job update%s"
+        .formatted(
+            open.producerId(),
+            open.producerEpoch(),
+            open.firstOffset(),
+            open.nextEpochOffset(),
+            open.formatId(),
+            TransactionOutcomes.COMMITTED,
+            TransactionOutcomes.ABORTED,
+            open.firstOffset() < offset
+                ? ". Its records before offset %d were saved or skipped by the outcome of the producer's next transaction; if that differs, correct their rows"
+                    .formatted(offset)
+                : "");
+  }
+}

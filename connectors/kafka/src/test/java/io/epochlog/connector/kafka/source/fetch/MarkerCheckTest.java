@@ -1,0 +1,190 @@
+package io.epochlog.connector.kafka.source.fetch;
+
+import io.epochlog.connector.kafka.source.TopicGuard;
+import java.util.Optional;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.SourceSetup;
+import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A partition in which each batch has one offset. Producer 7 uses the protocol of Kafka 4. */
+class MarkerCheckTest {
+  private static final long PRODUCER_ID = 7;
+
+  private final SourceSetup setup = new SourceSetup(Path.of("."), "kafka.invalid:9092", "events");
+  private final List<MemoryRecords> batches = new ArrayList<>();
+  private final List<AbortedTransaction> aborted = new ArrayList<>();
+  private final List<Long> readOffsets = new ArrayList<>();
+  private ChunkQueue queue;
+  private PartitionCursor cursor;
+
+  MarkerCheckTest() {
+    restartReader(new PartitionPosition(0, 0), List.of());
+  }
+
+  private void restartReader(PartitionPosition position, List<OpenTransaction> openTransactions) {
+    KafkaOptions options = KafkaOptions.parse(setup.getOptions());
+    queue = new ChunkQueue(new TopicPartition("events", 0), position, () -> {});
+    queue.startMarkerCheck(openTransactions);
+    cursor = new PartitionCursor(options, new Fetcher(new TopicGuard(options)), queue);
+  }
+
+  private void stateOutcome(String key) {
+    setup.setOption(key, "7/1");
+    PartitionPosition position = queue.getFetchPosition();
+    restartReader(position, queue.getOpenTransactions(position.offset()));
+  }
+
+  @Test
+  void passesMarkedTransactionsAtEveryResponseBoundary() {
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      addRecord(PRODUCER_ID, epoch);
+      addRecord(PRODUCER_ID + 1, 0);
+      addRecord(PRODUCER_ID, epoch);
+      addMarker(epoch + 1, ControlRecordType.COMMIT);
+    }
+
+    for (int end = 1; end <= batches.size(); end++) {
+      assertThat(fetchRecords(end)).isNull();
+    }
+
+    assertThat(readOffsets).hasSize(9);
+    assertThat(queue.getOpenTransactions(batches.size())).containsExactly(new OpenTransaction(PRODUCER_ID + 1, 0, 1, -1));
+  }
+
+  @Test
+  void stopsBeforeAbortedRecordsThatTheNextMarkerCommits() {
+    addRecord(PRODUCER_ID + 1, 0);
+    addUnmarkedTransaction(ControlRecordType.COMMIT);
+
+    assertThat(fetchRecords(4)).contains("between offsets 1 and 2", "\"7/1\"").doesNotContain("correct their rows");
+    assertThat(fetchRecords(2)).as("a response that ends before the evidence").isNotNull();
+    assertThat(readOffsets).containsExactly(0L);
+
+    stateOutcome("aborted_transactions");
+    assertThat(fetchRecords(4)).isNull();
+    assertThat(readOffsets).containsExactly(0L, 2L);
+  }
+
+  @Test
+  void stopsBeforeCommittedRecordsThatTheNextMarkerAborts() {
+    addUnmarkedTransaction(ControlRecordType.ABORT);
+    aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+
+    assertThat(fetchRecords(3)).contains("omitted the marker");
+    assertThat(queue.getFetchPosition().offset()).isZero();
+
+    stateOutcome("committed_transactions");
+    assertThat(fetchRecords(3)).isNull();
+    assertThat(readOffsets).containsExactly(0L);
+  }
+
+  @Test
+  void searchesLaterResponsesForTheMarkerOfAnEndedLeaderEpoch() {
+    addRecord(PRODUCER_ID, 0);
+    addRecord(PRODUCER_ID, 0);
+    addMarker(1, ControlRecordType.COMMIT);
+    addRecord(PRODUCER_ID, 1);
+    addUnmarkedTransaction(ControlRecordType.COMMIT);
+    cursor.markValidated(Optional.of(1));
+
+    String stopCause = null;
+    for (int count = 0; stopCause == null && count < 20; count++) {
+      stopCause = fetchRecords((int) cursor.getRequestOffset() + 1);
+    }
+
+    assertThat(stopCause).contains("between offsets 3 and 5").doesNotContain("correct their rows");
+    assertThat(readOffsets).containsExactly(0L, 1L);
+  }
+
+  /** No known fault omits a marker within one leader epoch. */
+  @Test
+  void namesTheRecordsThatAnEarlierResponseHasPassed() {
+    addUnmarkedTransaction(ControlRecordType.COMMIT);
+
+    assertThat(fetchRecords(1)).isNull();
+
+    assertThat(fetchRecords(3)).contains("Its records before offset 1 were saved or skipped");
+  }
+
+  @Test
+  void passesAMarkerThatCompactionHasRemoved() {
+    addRecord(PRODUCER_ID, 1);
+    batches.add(MemoryRecords.EMPTY);
+    addRecord(PRODUCER_ID, 2);
+
+    queue.scanResponse(createResponse(3), KafkaOptions.parse(setup.getOptions()).transactionOutcomes());
+
+    assertThat(queue.getMarkers().findStopCause(2, 0)).isEmpty();
+  }
+
+  private void addUnmarkedTransaction(ControlRecordType nextOutcome) {
+    addRecord(PRODUCER_ID, 1);
+    addRecord(PRODUCER_ID, 2);
+    addMarker(3, nextOutcome);
+  }
+
+  private void addRecord(long producerId, int epoch) {
+    batches.add(
+        MemoryRecords.withTransactionalRecords(
+            batches.size(), Compression.NONE, producerId, (short) epoch, 0, 0, new SimpleRecord(new byte[1])));
+  }
+
+  private void addMarker(int epoch, ControlRecordType type) {
+    batches.add(
+        MemoryRecords.withEndTransactionMarker(
+            batches.size(), 0, 0, PRODUCER_ID, (short) epoch, new EndTransactionMarker(type, 0)));
+  }
+
+  private PartitionData createResponse(int endOffset) {
+    ByteBuffer bytes = ByteBuffer.allocate(1 << 12);
+    batches
+        .subList((int) cursor.getRequestOffset(), endOffset)
+        .forEach(batch -> bytes.put(batch.buffer()));
+    return new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip())).setAbortedTransactions(aborted);
+  }
+
+  /** Decodes a response that ends at {@code endOffset}, and returns why the partition has stopped. */
+  private @Nullable String fetchRecords(int endOffset) {
+    KafkaOptions options = KafkaOptions.parse(setup.getOptions());
+    PartitionData response = createResponse(endOffset);
+if (!cursor.scanResponse(response)) {
+return null;
+}
+    try (BatchDecoder decoder =
+        new BatchDecoder(
+            response,
+            queue.getFetchPosition(),
+            new GapPolicy(options, Set.of(InputRequirement.EVERY_RECORD), /* takesKeyFromRecordKey= */ false, 0, 0, /* hasClusterTime= */ false),
+            queue.getMarkers(),
+            new BatchDecoder.Options(options.transactionOutcomes(), 1 << 20, /* omitsContents= */ false, cursor.getLeaderEpoch()))) {
+      while (!decoder.isFinished()) {
+        RecordChunk chunk = decoder.decodeChunk();
+        queue.addChunk(chunk, null);
+        IntStream.range(0, chunk.getRecordCount()).forEach(index -> readOffsets.add(chunk.getEntry(index).offset()));
+      }
+      cursor.setUnverifiedTransaction(decoder.getUnverifiedTransaction());
+return decoder.getStopCause();
+    }
+  }
+}
