@@ -6,7 +6,7 @@
 
 **Fix.** Below that level, the source goes on enforcing a partitioner that 0.3.0 has found, and does so in a partition without saved records. The finalization ends such a stop.
 
-**What remains.** If 0.3.0 has found no known partitioner, the rows saved in between are checked only if the upgrade is finalized.
+If 0.3.0 has found no known partitioner, it checks no later record by itself either. A job can stop until the finalization although no key has moved: if its record keys do not follow from the schema's key, or a custom partitioner first writes a partition.
 
 **Rejected.** Enforcing it for every job would stop all custom partitioners, and their other sinks, for the whole upgrade.
 

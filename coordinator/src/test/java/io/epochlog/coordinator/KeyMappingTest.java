@@ -1,5 +1,6 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -145,6 +146,8 @@ class KeyMappingTest extends ExternalRunFixture {
     commitEpoch(HASHED);
     assertRefused(() -> checkShardedSink(SinkStart.START_AT_BACKLOG), "through epoch 2");
     checkShardedSink(SinkStart.START_AT_LATEST);
+    GetJobCatalogRequest request = GetJobCatalogRequest.newBuilder().setLogId(getLog().getId().toString()).build();
+    assertThat(coordinator.getState().describeJobs(request).getJobs(0).getLastEpochWithOtherVnodes()).isEqualTo(2);
   }
 
   @Test

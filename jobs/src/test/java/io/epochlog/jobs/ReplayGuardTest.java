@@ -211,6 +211,15 @@ class ReplayGuardTest {
     }
   }
 
+  @Test
+  void shardsNoRowsOfAFormerKeyMapping() {
+    JobRecord job =
+        JobRecord.newBuilder().setSpec(createJob("job").toBuilder().clearSource()).setLastEpochWithOtherVnodes(2).build();
+
+    assertThatThrownBy(() -> new ShardLayout(CONNECTORS, new StoredJob(job), SHARDED_SINK).checkStoredVnodes(""))
+        .hasMessageContaining("after epoch 2");
+  }
+
   private static void checkStoredVnodes(JobSpec.Builder job, SinkSpec sink) {
     new ShardLayout(CONNECTORS, new StoredJob(JobRecord.newBuilder().setSpec(job).build()), sink)
         .checkStoredVnodes(/* replacedName= */ "");

@@ -165,13 +165,12 @@ public record StoredJob(JobRecord record) {
 
   /**
    * Returns the last epoch whose rows may not have the present vnodes of their keys: 0 if there is
-   * none, and {@link Long#MAX_VALUE} if that may be any epoch. The coordinator compares the key
-   * mappings of an external job.
+   * none, and {@link Long#MAX_VALUE} if that may be any epoch.
    */
   public long findLastMoveEpoch(ConnectorRegistry connectors) {
     JobSpec spec = getSpec();
     if (!spec.hasSource()) {
-      return 0;
+return record.getLastEpochWithOtherVnodes();
     }
     if (JobSources.createSource(connectors, spec, getSinks())
         .mayHaveMovedKeys(getSourceState().splits())) {

@@ -55,6 +55,11 @@ public final class KeyMappings {
         record.getLastEpochWithOtherVnodes());
   }
 
+  /** Returns the last epoch in which keys may have had other vnodes than in later ones, or 0. */
+  public long getLastEpochWithOtherVnodes() {
+    return record.getLastEpochWithOtherVnodes();
+  }
+
   /** Refuses {@code checkpoint} if neither its writers nor {@code sink} check key order. */
   void checkProvenCheckpoint(ExternalCheckpoint checkpoint, SinkSpec sink) {
     require(

@@ -268,7 +268,8 @@ public final class JobCatalog {
         .forEach(sink -> job.addTargets(createTarget(sink).setUnclaimed(isUnclaimed(log, sink))));
     if (job.getLogId().equals(detailedLogId)) {
       job.addAllSplits(log.getSplits().getSplits())
-          .setOffsetsDigest(log.getSplits().computeOffsetsDigest());
+          .setOffsetsDigest(log.getSplits().computeOffsetsDigest())
+.setLastEpochWithOtherVnodes(log.getChains().getKeyMappings().getLastEpochWithOtherVnodes());
     }
     return job.build();
   }
