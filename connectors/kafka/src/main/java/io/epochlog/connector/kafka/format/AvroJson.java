@@ -33,7 +33,13 @@ final class AvroJson {
       case LONG -> output.writeNumber(input.readLong());
       case FLOAT -> output.writeNumber(input.readFloat());
       case DOUBLE -> output.writeNumber(input.readDouble());
-      case STRING -> output.writeString(input.readString());
+      case STRING -> {
+        if (LogicalType.fromAvro(type).category() == LogicalType.Category.JSON) {
+          NestedDecimals.writeJsonText(output, input.readString());
+        } else {
+          output.writeString(input.readString());
+        }
+      }
       case BYTES, FIXED -> copyBinary(type);
       case ENUM ->
           output.writeString(

@@ -38,7 +38,8 @@ final class ChangeEventDecoder {
   private final PlaceholderCheck placeholders;
   private final NullToastCheck nullToasts;
   private final FieldHistoryCheck fieldHistories;
-  private final boolean hasSchemaKey;
+  private final EventVersions versions;
+private final boolean hasSchemaKey;
   private final int[] keyColumns;
   private final List<String> keyFieldNames;
 
@@ -61,7 +62,8 @@ final class ChangeEventDecoder {
     this.placeholders = placeholders;
     nullToasts = new NullToastCheck(schema, format);
     fieldHistories = new FieldHistoryCheck(schema, format);
-    this.metadata = metadata;
+    versions = new EventVersions(schema, format);
+this.metadata = metadata;
     this.keyColumns = keyColumns;
     options = format.getDebezium();
     hasSchemaKey = !schema.key().isEmpty();
@@ -123,6 +125,7 @@ final class ChangeEventDecoder {
       if (!operation.equals("d")) {
         fieldHistories.checkRow(record, operation, hasOldRow, output);
       }
+      versions.handleRows(record, operation, output, firstRow);
     } catch (InputException | InvalidValueException e) {
       output.removeRows(firstRow, output.getRowCount());
       throw new InputException(String.valueOf(e.getMessage()));

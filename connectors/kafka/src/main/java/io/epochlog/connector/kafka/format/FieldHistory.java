@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class FieldHistory {
   private final BitSet snapshotColumns = new BitSet();
   private final BitSet largeColumns = new BitSet();
-  private boolean hasOldRows;
+  private final SnapshotVersions snapshotVersions = new SnapshotVersions();
+private boolean hasOldRows;
   private EventFields.@Nullable LaterEvents laterEvents;
 
   /** Adds what {@link #writeFields} has written. */
@@ -38,6 +39,11 @@ public final class FieldHistory {
   /** Returns the columns with a value in a snapshot event that no streamed row has followed yet. */
   public BitSet getSnapshotColumns() {
     return snapshotColumns;
+  }
+
+  /** Returns the part that is stored separately, and that {@link #isEmpty} ignores. */
+  public SnapshotVersions getSnapshotVersions() {
+    return snapshotVersions;
   }
 
   /** Returns the columns that have had a value which PostgreSQL may store as TOAST. */

@@ -10,8 +10,8 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Copies a value of Kafka Connect's JSON for a json column, with its decimals as numbers. Their
- * base64 cannot be decoded without the envelope's schema.
+ * Copies a value of Kafka Connect's JSON for a json column, with its decimals as numbers, and its
+ * strings of JSON as that JSON. Neither can be recognized without the envelope's schema.
  */
 final class NestedDecimals {
   private final JsonParser input;
@@ -22,16 +22,38 @@ final class NestedDecimals {
     this.output = output;
   }
 
-  /** Returns whether the Kafka Connect schema {@code type} is or contains a decimal. */
-  static boolean hasDecimal(JsonNode type) {
+  /** Returns whether the Kafka Connect schema {@code type} is a decimal, or contains one or JSON. */
+  static boolean needsConversion(JsonNode type) {
+    return LogicalType.fromConnectType(type).category() != LogicalType.Category.JSON && hasEncodedValue(type);
+  }
+
+  private static boolean hasEncodedValue(JsonNode type) {
     LogicalType.Category category = LogicalType.fromConnectType(type).category();
     return type.isObject()
         && (category == LogicalType.Category.DECIMAL
             || category == LogicalType.Category.VARIABLE_DECIMAL
-            || hasDecimal(type.path("items"))
-            || hasDecimal(type.path("keys"))
-            || hasDecimal(type.path("values"))
-            || type.path("fields").valueStream().anyMatch(NestedDecimals::hasDecimal));
+            || category == LogicalType.Category.JSON
+            || hasEncodedValue(type.path("items"))
+            || hasEncodedValue(type.path("keys"))
+            || hasEncodedValue(type.path("values"))
+            || type.path("fields").valueStream().anyMatch(NestedDecimals::hasEncodedValue));
+  }
+
+  /** Writes the JSON in {@code text}. Other text, such as a placeholder of Debezium, stays a string. */
+  static void writeJsonText(JsonGenerator output, String text) {
+    if (isOneValue(text)) {
+      output.writeRawValue(text);
+    } else {
+      output.writeString(text);
+    }
+  }
+
+  private static boolean isOneValue(String text) {
+    try (JsonParser parser = JsonMapper.shared().createParser(text)) {
+      return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+    } catch (JacksonException _) {
+      return false;
+    }
   }
 
   /** Converts the valid JSON in {@code json[start, end)}, whose schema is {@code type}. */
@@ -53,8 +75,9 @@ final class NestedDecimals {
     JsonToken token = input.currentToken();
     if (token == JsonToken.VALUE_STRING && logicalType.category() == LogicalType.Category.DECIMAL) {
       output.writeNumber(decodeDecimal(input.getBinaryValue(), logicalType.scale()));
-    } else if (token == JsonToken.START_OBJECT
-        && logicalType.category() == LogicalType.Category.VARIABLE_DECIMAL) {
+    } else if (token == JsonToken.VALUE_STRING && logicalType.category() == LogicalType.Category.JSON) {
+      writeJsonText(output, input.getString());
+    } else if (token == JsonToken.START_OBJECT && logicalType.category() == LogicalType.Category.VARIABLE_DECIMAL) {
       copyVariableDecimal();
     } else if (token == JsonToken.START_OBJECT) {
       output.writeStartObject();

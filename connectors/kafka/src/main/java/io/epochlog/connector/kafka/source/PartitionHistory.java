@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.format.SnapshotVersions;
 import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
 import java.util.Objects;
@@ -31,7 +32,7 @@ public final class PartitionHistory {
   /** The integers that release 0.3.0 reads after that sample. */
   private static final int FORMER_INTEGER_COUNT = 5;
 
-  /** Precedes the open transactions of a partition without a claim. No job has its generation. */
+  /** Precedes the later fields of a partition without a claim. No job has its generation. */
   private static final PlacementClaim VOID_CLAIM =
       new PlacementClaim(-1, PlacementRules.ALL, /* isAgreed= */ false, /* isPartial= */ false);
 
@@ -66,6 +67,9 @@ public final class PartitionHistory {
         openTransactions.add(
             new OpenTransaction(input.readInt64(), input.readInt32(), input.readInt64(), input.readSInt64()));
       }
+      if (!input.isAtEnd()) {
+        fields.getSnapshotVersions().readVersions(input);
+      }
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -79,7 +83,9 @@ public final class PartitionHistory {
 
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
-    boolean hasSuffix = isBehind || claim != null || !openTransactions.isEmpty();
+    SnapshotVersions versions = fields.getSnapshotVersions();
+    boolean hasExtension = !openTransactions.isEmpty() || !versions.isEmpty();
+    boolean hasSuffix = isBehind || claim != null || hasExtension;
     if (fields.isEmpty() && !hasSuffix) {
       return offset;
     }
@@ -97,16 +103,17 @@ public final class PartitionHistory {
         writeIntegers(output, 0, -1, 0, 0, 0);
         output.writeBoolNoTag(isBehind);
       }
-      if (claim != null || !openTransactions.isEmpty()) {
+      if (claim != null || hasExtension) {
         Objects.requireNonNullElse(claim, VOID_CLAIM).writeClaim(output);
         output.writeInt64NoTag(endOffsetSum);
       }
-      if (!openTransactions.isEmpty()) {
-        output.writeInt32NoTag(openTransactions.size());
+      if (hasExtension) {
+output.writeInt32NoTag(openTransactions.size());
         for (OpenTransaction open : openTransactions) {
           writeIntegers(output, open.producerId(), open.producerEpoch(), open.firstOffset());
           output.writeSInt64NoTag(open.nextEpochOffset());
         }
+        versions.writeVersions(output);
       }
       output.flush();
     } catch (IOException e) {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.client.connector.InputRequirement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -110,6 +111,7 @@ final class PartitionReader {
       history.getFields().getLargeColumns().set((int) column);
     }
     history.getFields().setLaterEvents(laterEvents);
+    history.getFields().getSnapshotVersions().setAdjustsVersions(guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY));
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();

@@ -128,6 +128,10 @@ final class DecoderFixture {
     return this;
   }
 
+  SnapshotVersions getSnapshotVersions() {
+    return history.getSnapshotVersions();
+  }
+
   /** Sets the name of the last header of each later record. */
   DecoderFixture setHeaderName(String name) {
     headerName = name;

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
@@ -57,6 +59,26 @@ class QuotaTest {
                   || !driver.getReader().getErrors().isEmpty());
 
       assertThat(driver.getReader().getErrors()).isEmpty();
+    }
+  }
+
+  /** The quota stands in for revoked credentials: the first producer's backups take hours. */
+  @Test
+  void replacesTheProducerOfBackupsWhenItsPropertiesChange(@TempDir Path directory) throws Exception {
+    Path properties = Files.writeString(directory.resolve("kafka.properties"), "client.id=revoked");
+    try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      setup.setOption("dead_letter_topic", letters.getName()).setOption("properties_file", properties.toString());
+      letters.setProduceQuota("revoked", 1);
+      topic.sendValues(0, IntStream.range(0, 10).mapToObj(index -> "x".repeat(100_000) + index).toList());
+      topic.sendValues(0, List.of(SourceJob.formatRow(1, 1)));
+      try (SourceJob job = new SourceJob(setup.resolveOptions(), InputRequirement.EVERY_RECORD)) {
+        SourceDriver driver = job.resumeJob();
+        assertThat(driver.pollUntilError().message()).contains("its dead letter waits");
+
+        Files.writeString(properties, "client.id=rotated");
+
+        assertThat(driver.pollRows(1).getLongs(0)).containsExactly(1L);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
+import org.apache.kafka.common.errors.InterruptException;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.connector.kafka.source.KafkaOptions;
@@ -32,6 +33,8 @@ public final class DeadLetterBackupWriter {
 
   private static final Duration TRANSACTION_DURATION = Duration.ofSeconds(1);
   private static final int TRANSACTION_TIMEOUT_MILLIS = 15_000;
+
+private static final Duration PROPERTIES_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private record Request(
       ProducerRecord<byte[], byte[]> backup, CompletableFuture<RecordMetadata> result) {}
@@ -89,6 +92,7 @@ public final class DeadLetterBackupWriter {
   }
 
   private void runProducer() throws IOException, InterruptedException {
+    Map<String, Object> properties = options.client().loadProperties();
     int batchBytes =
         TopicAdmin.runQuery(options, admin -> DeadLetterProducers.fetchBatchBytes(options, admin));
     KafkaProducer<byte[], byte[]> producer =
@@ -97,6 +101,7 @@ public final class DeadLetterBackupWriter {
             idSuffix,
             batchBytes,
             Map.of(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, TRANSACTION_TIMEOUT_MILLIS));
+    Thread watcher = Thread.startVirtualThread(() -> closeAtNewProperties(producer, properties));
     try {
       producer.initTransactions();
       while (waitForRequest(PRODUCER_IDLE_TIMEOUT)) {
@@ -112,7 +117,32 @@ public final class DeadLetterBackupWriter {
         producer.abortTransaction();
       }
     } finally {
+      watcher.interrupt();
       producer.close(Duration.ZERO);
+    }
+  }
+
+  /**
+   * A producer keeps its credentials, and retries with revoked ones for minutes. Closing it fails its
+   * backups, which the partitions then request from the next producer.
+   */
+  private void closeAtNewProperties(KafkaProducer<byte[], byte[]> producer, Map<String, Object> properties) {
+    try {
+      do {
+        Thread.sleep(PROPERTIES_CHECK_INTERVAL);
+      } while (!hasOtherProperties(properties));
+      producer.close(Duration.ZERO);
+    } catch (InterruptedException | InterruptException _) {
+      // The producer has ended.
+    }
+  }
+
+  private boolean hasOtherProperties(Map<String, Object> properties) {
+    try {
+      return !options.client().loadProperties().equals(properties);
+    } catch (IOException _) {
+      // The present producer may still work, and the next connection reports the file.
+      return false;
     }
   }
 

@@ -1,0 +1,75 @@
+package io.epochlog.connector.kafka.format;
+
+import io.epochlog.connector.text.FieldPath;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes the log positions and times of Debezium's events usable as a sink's {@code version_column}.
+ * They are those of a change, and not of its commit, so they can contradict the order of the events.
+ */
+final class EventVersions {
+  private static final String LSN = "source.lsn";
+  private static final Set<String> VERSION_FIELDS = Set.of(LSN, "source.ts_ms", "source.ts_us", "source.ts_ns");
+
+  /** Marks the delete of a primary key, which an insert with the same position follows. */
+  private static final String NEW_KEY_HEADER = "__debezium.newkey";
+
+  private record VersionColumn(int index, boolean isLsn) {}
+
+  private final List<VersionColumn> columns;
+  private final boolean allowsOtherKey;
+
+  EventVersions(Schema schema, RecordFormat format) {
+    allowsOtherKey = format.allowsOtherKey();
+    columns =
+        Arrays.stream(format.getMapping().findColumns(schema, RecordFormat.EVENT_ROOT))
+            .filter(index -> isVersion(schema, format, schema.getColumn(index)))
+            .mapToObj(
+                index ->
+                    new VersionColumn(
+                        index, format.getMapping().getPath(schema.getColumn(index)).getFlatName().equals(LSN)))
+            .toList();
+  }
+
+  /** Records or adjusts the versions of the rows from {@code firstRow}, which are those of one event. */
+  void handleRows(SourceRecord record, String operation, RowBatch output, int firstRow) {
+    SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
+    for (VersionColumn column : columns) {
+      ColumnVector values = output.getColumn(column.index());
+      for (int row = firstRow; row < output.getRowCount() && !values.isNull(row); row++) {
+        long version = values.getLong(row);
+        if (operation.equals("r")) {
+          snapshot.addSnapshotVersion(column.index(), version);
+          continue;
+        }
+        // The insert may be in another partition, and the delete would win a tie of the job's key.
+        if (column.isLsn() && snapshot.adjustsVersions() && precedesInsert(record, operation)) {
+          version--;
+        }
+        // A transaction that commits after the snapshot may have made its changes before it. Of
+        // equal versions in one partition, the later row wins.
+        values.getLongVector(0)[row] = snapshot.resolveStreamedVersion(column.index(), version);
+      }
+    }
+  }
+
+  private boolean precedesInsert(SourceRecord record, String operation) {
+    return allowsOtherKey
+        && operation.equals("d")
+        && record.getHeaders().stream().anyMatch(header -> header.key().equals(NEW_KEY_HEADER));
+  }
+
+  private static boolean isVersion(Schema schema, RecordFormat format, Column column) {
+    FieldPath path = format.getMapping().getPath(column);
+    return VERSION_FIELDS.contains(path.getFlatName())
+        && column.type().getLongVectorCount() == 1
+        && !column.type().isFloat()
+        && !schema.key().contains(column.name());
+  }
+}

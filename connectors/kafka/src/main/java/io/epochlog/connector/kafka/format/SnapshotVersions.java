@@ -1,0 +1,64 @@
+package io.epochlog.connector.kafka.format;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The highest values that one partition's snapshot events have had in the columns of {@link
+ * EventVersions}. It is part of the split's offset.
+ */
+public final class SnapshotVersions {
+  private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
+  private boolean hasLowerSavedVersion;
+  private boolean adjustsVersions;
+
+  /** Adds what {@link #writeVersions} has written. */
+  public void readVersions(CodedInputStream input) throws IOException {
+    hasLowerSavedVersion = input.readBool();
+    for (int count = input.readInt32(); count > 0; count--) {
+      versionsByColumn.put(input.readInt32(), input.readInt64());
+    }
+  }
+
+  /** Writes the encoding that docs/storage-format.md describes. */
+  public void writeVersions(CodedOutputStream output) throws IOException {
+    output.writeBoolNoTag(hasLowerSavedVersion);
+    output.writeInt32NoTag(versionsByColumn.size());
+    for (Map.Entry<Integer, Long> entry : versionsByColumn.entrySet()) {
+      output.writeInt32NoTag(entry.getKey());
+      output.writeInt64NoTag(entry.getValue());
+    }
+  }
+
+  public boolean isEmpty() {
+    return versionsByColumn.isEmpty();
+  }
+
+  /** Returns whether a change was saved with a lower version than the snapshot before it. */
+  public boolean hasLowerSavedVersion() {
+    return hasLowerSavedVersion;
+  }
+
+  /** Sets whether a sink orders rows by a version. It is not stored. */
+  public void setAdjustsVersions(boolean value) {
+    adjustsVersions = value;
+  }
+
+  boolean adjustsVersions() {
+    return adjustsVersions;
+  }
+
+  void addSnapshotVersion(int column, long version) {
+    versionsByColumn.merge(column, version, Math::max);
+  }
+
+  /** Returns the value to save for a streamed change that has {@code version}. */
+  long resolveStreamedVersion(int column, long version) {
+    long raisedVersion = Math.max(version, versionsByColumn.getOrDefault(column, version));
+    hasLowerSavedVersion |= !adjustsVersions && raisedVersion != version;
+    return adjustsVersions ? raisedVersion : version;
+  }
+}
