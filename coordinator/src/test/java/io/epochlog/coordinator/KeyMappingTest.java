@@ -1,12 +1,12 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.state.OrderBarriers;
 import io.epochlog.coordinator.state.sink.StartingPoints;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.KeyMapping;
 import io.epochlog.rpc.proto.SinkAddition;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -146,8 +146,11 @@ class KeyMappingTest extends ExternalRunFixture {
     commitEpoch(HASHED);
     assertRefused(() -> checkShardedSink(SinkStart.START_AT_BACKLOG), "through epoch 2");
     checkShardedSink(SinkStart.START_AT_LATEST);
-    GetJobCatalogRequest request = GetJobCatalogRequest.newBuilder().setLogId(getLog().getId().toString()).build();
-    assertThat(coordinator.getState().describeJobs(request).getJobs(0).getLastEpochWithOtherVnodes()).isEqualTo(2);
+    GetJobCatalogRequest request =
+        GetJobCatalogRequest.newBuilder().setLogId(getLog().getId().toString()).build();
+    assertThat(
+            coordinator.getState().describeJobs(request).getJobs(0).getLastEpochWithOtherVnodes())
+        .isEqualTo(2);
   }
 
   @Test

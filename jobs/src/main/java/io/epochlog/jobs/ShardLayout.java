@@ -133,7 +133,7 @@ public record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec 
     }
     throw new CommandException(
         ("sink %s could store keys in two shards, because keys of job %s %s, as they do at a partition"
- + " increase or a new key mapping, and %s. The _vnode of such a row does not show its shard. Keep all rows"
+                + " increase or a new key mapping, and %s. The _vnode of such a row does not show its shard. Keep all rows"
                 + " in one shard, or load the input into new tables with a new job. Pass %s only if"
                 + " each key is in the shard that gets its next row")
             .formatted(

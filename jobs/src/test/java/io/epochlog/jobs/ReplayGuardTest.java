@@ -214,9 +214,14 @@ class ReplayGuardTest {
   @Test
   void shardsNoRowsOfAFormerKeyMapping() {
     JobRecord job =
-        JobRecord.newBuilder().setSpec(createJob("job").toBuilder().clearSource()).setLastEpochWithOtherVnodes(2).build();
+        JobRecord.newBuilder()
+            .setSpec(createJob("job").toBuilder().clearSource())
+            .setLastEpochWithOtherVnodes(2)
+            .build();
 
-    assertThatThrownBy(() -> new ShardLayout(CONNECTORS, new StoredJob(job), SHARDED_SINK).checkStoredVnodes(""))
+    assertThatThrownBy(
+            () ->
+                new ShardLayout(CONNECTORS, new StoredJob(job), SHARDED_SINK).checkStoredVnodes(""))
         .hasMessageContaining("after epoch 2");
   }
 

@@ -30,7 +30,8 @@ public interface SourceReader extends AutoCloseable {
 
   /**
    * Returns whether the last poll left input unread, as in a backlog or until a pending request
-   * ends. Once it is available, the reader runs the input listener. That call is then never deferred to collect more rows.
+   * ends. Once it is available, the reader runs the input listener. That call is then never
+   * deferred to collect more rows.
    */
   default boolean hasBlockedInput() {
     return false;

@@ -141,9 +141,9 @@ public final class MemoryPool {
     }
 
     /**
-     * Returns whether another account below its share has waited for at least {@code minWait}, while
-     * this one exceeds its share. The shares leave too little for the largest requests, so those are
-     * blocked also by an account that has held any memory for that time without a grant.
+     * Returns whether another account below its share has waited for at least {@code minWait},
+     * while this one exceeds its share. The shares leave too little for the largest requests, so
+     * those are blocked also by an account that has held any memory for that time without a grant.
      */
     public boolean isBlockingOthers(Duration minWait) {
       synchronized (MemoryPool.this) {
@@ -154,7 +154,8 @@ public final class MemoryPool {
             .filter(other -> other.account.heldBytes < shareBytes && !other.account.equals(this))
             .filter(other -> nowNanos - other.changeNanos >= minWait.toNanos())
             .anyMatch(
-                other -> heldBytes > shareBytes || (isStalled && other.byteCount > limitBytes / 8 * 3));
+                other ->
+                    heldBytes > shareBytes || (isStalled && other.byteCount > limitBytes / 8 * 3));
       }
     }
 

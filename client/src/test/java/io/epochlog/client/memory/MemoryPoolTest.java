@@ -1,14 +1,14 @@
 package io.epochlog.client.memory;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.memory.MemoryPool.Account;
 import io.epochlog.client.memory.MemoryPool.Reservation;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,9 @@ class MemoryPoolTest {
     nanos.set(minWait.toNanos());
     accounts.get(0).reserveBytes(1);
 
-    assertThat(accounts).filteredOn(account -> !account.isBlockingOthers(minWait)).containsExactly(accounts.get(0), waiting);
+    assertThat(accounts)
+        .filteredOn(account -> !account.isBlockingOthers(minWait))
+        .containsExactly(accounts.get(0), waiting);
   }
 
   @Test

@@ -170,7 +170,7 @@ public record StoredJob(JobRecord record) {
   public long findLastMoveEpoch(ConnectorRegistry connectors) {
     JobSpec spec = getSpec();
     if (!spec.hasSource()) {
-return record.getLastEpochWithOtherVnodes();
+      return record.getLastEpochWithOtherVnodes();
     }
     if (JobSources.createSource(connectors, spec, getSinks())
         .mayHaveMovedKeys(getSourceState().splits())) {

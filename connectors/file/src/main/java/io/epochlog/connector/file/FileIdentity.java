@@ -53,7 +53,8 @@ final class FileIdentity {
         }
       }
     }
-    boolean comparesAll = (long) files.size() * (knownBySize.size() + listedBySize.size()) <= MAX_PAIR_COUNT;
+    boolean comparesAll =
+        (long) files.size() * (knownBySize.size() + listedBySize.size()) <= MAX_PAIR_COUNT;
     for (Path file : files) {
       // A file that was edited in place still has most of its rows.
       if (knownByPath.containsKey(Locations.resolvePath(file))) {

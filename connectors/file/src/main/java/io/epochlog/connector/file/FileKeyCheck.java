@@ -1,7 +1,5 @@
 package io.epochlog.connector.file;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.SortedMap;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -27,7 +25,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
 /**
@@ -53,7 +53,10 @@ final class FileKeyCheck {
     this.files = files;
   }
 
-  /** Names two of {@code files}, which are splits of {@code source}, that have a common key, or one that has an error. */
+  /**
+   * Names two of {@code files}, which are splits of {@code source}, that have a common key, or one
+   * that has an error.
+   */
   static Optional<String> findSharedKey(Source source, Schema schema, List<String> files)
       throws IOException {
     if (files.size() < 2) {
@@ -76,7 +79,10 @@ final class FileKeyCheck {
       // A job resumes a corrected file without any command.
       return check.errorsByFileIndex.values().stream()
           .findFirst()
-          .map(error -> "the keys of all files must be compared first, but one cannot be read to its end: " + error);
+          .map(
+              error ->
+                  "the keys of all files must be compared first, but one cannot be read to its end: "
+                      + error);
     } finally {
       MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }

@@ -37,7 +37,7 @@ record FileOptions(
     @Nullable Boolean hexBytes,
     FieldMapping mapping,
     Map<String, Long> fileSizes,
-Map<String, Long> fileFingerprints,
+    Map<String, Long> fileFingerprints,
     List<Charset> formerEncodings,
     long optionsHash) {
   /** An update records the encodings that it replaces, because offsets do not. */
@@ -70,7 +70,7 @@ Map<String, Long> fileFingerprints,
         findBoolean(options, "hex_bytes"),
         FieldMapping.parse(options),
         FileSizes.parseSizes(options),
-FileSizes.parseFingerprints(options),
+        FileSizes.parseFingerprints(options),
         options.getList(FORMER_ENCODINGS_KEY).stream().map(FileOptions::parseEncoding).toList(),
         Hashing.murmur3_128()
             .hashUnencodedChars(new TreeMap<>(options.getValuesByKey()).toString())

@@ -1,20 +1,23 @@
 package io.epochlog.connector.file;
 
-import java.util.Optional;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.io.RandomAccessFile;
-import java.io.IOException;
-import com.google.common.hash.Hashing;
 import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** The stored options that hold the size and a fingerprint of each file at the job's submission or last update. */
+/**
+ * The stored options that hold the size and a fingerprint of each file at the job's submission or
+ * last update.
+ */
 final class FileSizes {
   private static final String SIZES_KEY = "file_sizes";
   private static final String FINGERPRINTS_KEY = "file_fingerprints";
@@ -33,18 +36,23 @@ final class FileSizes {
   }
 
   /**
-   * Returns {@code options} with the present sizes. A file that is inaccessible or has its size keeps
-   * its stored entries.
+   * Returns {@code options} with the present sizes. A file that is inaccessible or has its size
+   * keeps its stored entries.
    */
   static ConnectorOptions recordSizes(
-      ConnectorOptions options, Collection<String> splitIds, Map<String, Long> storedSizes, Map<String, Long> storedFingerprints) {
+      ConnectorOptions options,
+      Collection<String> splitIds,
+      Map<String, Long> storedSizes,
+      Map<String, Long> storedFingerprints) {
     Map<String, Long> sizes = new TreeMap<>(storedSizes);
     Map<String, Long> fingerprints = new TreeMap<>(storedFingerprints);
     for (String splitId : splitIds) {
       Path file = options.getBaseDirectory().resolve(splitId);
       FileVersion version = FileVersion.readVersion(file);
-      if (version != null && !Objects.equals(sizes.put(splitId, version.sizeBytes()), version.sizeBytes())) {
-        fingerprints.compute(splitId, (_, _) -> readFingerprint(file, version.sizeBytes()).orElse(null));
+      if (version != null
+          && !Objects.equals(sizes.put(splitId, version.sizeBytes()), version.sizeBytes())) {
+        fingerprints.compute(
+            splitId, (_, _) -> readFingerprint(file, version.sizeBytes()).orElse(null));
       }
     }
     return options

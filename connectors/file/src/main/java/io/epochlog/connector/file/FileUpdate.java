@@ -42,7 +42,8 @@ final class FileUpdate {
         FileSizes.recordSizes(
             stored.recordEncodings(requested).withBaseDirectory(base),
             splitIds,
-            stored.fileSizes(), stored.fileFingerprints()),
+            stored.fileSizes(),
+            stored.fileFingerprints()),
         addedIds);
   }
 

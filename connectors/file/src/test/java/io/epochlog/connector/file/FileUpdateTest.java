@@ -249,12 +249,15 @@ final class FileUpdateTest {
   void findsACopyOfAFileWhoseRecordedOffsetIsEmpty() throws IOException {
     files.writeFile("a.csv", TEXT).resolveOptions();
     List<Split> splits = List.of(new Split("a.csv", new VnodeRange(0, 1), ByteString.EMPTY));
-    SourceState recorded = new SourceState(files.getOptions(), splits, true, files.getSchema(), false);
+    SourceState recorded =
+        new SourceState(files.getOptions(), splits, true, files.getSchema(), false);
     Files.delete(directory.resolve("a.csv"));
     files.writeFile("copy.csv", TEXT).writeFile("extended.csv", TEXT + "3,c\n");
     files.writeFile("other.csv", TEXT.replace('2', '3'));
 
-    assertThat(listReplayedFiles(recorded)).contains("copy.csv", "extended.csv").doesNotContain("other.csv");
+    assertThat(listReplayedFiles(recorded))
+        .contains("copy.csv", "extended.csv")
+        .doesNotContain("other.csv");
   }
 
   @Test

@@ -269,7 +269,8 @@ public final class JobCatalog {
     if (job.getLogId().equals(detailedLogId)) {
       job.addAllSplits(log.getSplits().getSplits())
           .setOffsetsDigest(log.getSplits().computeOffsetsDigest())
-.setLastEpochWithOtherVnodes(log.getChains().getKeyMappings().getLastEpochWithOtherVnodes());
+          .setLastEpochWithOtherVnodes(
+              log.getChains().getKeyMappings().getLastEpochWithOtherVnodes());
     }
     return job.build();
   }

@@ -39,7 +39,7 @@ final class ChangeEventDecoder {
   private final NullToastCheck nullToasts;
   private final FieldHistoryCheck fieldHistories;
   private final EventVersions versions;
-private final boolean hasSchemaKey;
+  private final boolean hasSchemaKey;
   private final int[] keyColumns;
   private final List<String> keyFieldNames;
 
@@ -63,7 +63,7 @@ private final boolean hasSchemaKey;
     nullToasts = new NullToastCheck(schema, format);
     fieldHistories = new FieldHistoryCheck(schema, format);
     versions = new EventVersions(schema, format);
-this.metadata = metadata;
+    this.metadata = metadata;
     this.keyColumns = keyColumns;
     options = format.getDebezium();
     hasSchemaKey = !schema.key().isEmpty();

@@ -169,7 +169,8 @@ final class ConnectJsonDecoder implements PayloadDecoder {
     if (!type.isObject()) {
       return values.findSchemalessDecoder(column);
     }
-    if (schema.getColumn(column).type().kind() == Kind.JSON && NestedDecimals.needsConversion(type)) {
+    if (schema.getColumn(column).type().kind() == Kind.JSON
+        && NestedDecimals.needsConversion(type)) {
       return (row, _, json, start, end) -> {
         row.setBytes(column, NestedDecimals.convertValue(json, start, end, type));
         return true;

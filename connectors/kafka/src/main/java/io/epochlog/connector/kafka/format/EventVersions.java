@@ -11,11 +11,13 @@ import java.util.Set;
 
 /**
  * Makes the log positions and times of Debezium's events usable as a sink's {@code version_column}.
- * They are those of a change, and not of its commit, so they can contradict the order of the events.
+ * They are those of a change, and not of its commit, so they can contradict the order of the
+ * events.
  */
 final class EventVersions {
   private static final String LSN = "source.lsn";
-  private static final Set<String> VERSION_FIELDS = Set.of(LSN, "source.ts_ms", "source.ts_us", "source.ts_ns");
+  private static final Set<String> VERSION_FIELDS =
+      Set.of(LSN, "source.ts_ms", "source.ts_us", "source.ts_ns");
 
   /** Marks the delete of a primary key, which an insert with the same position follows. */
   private static final String NEW_KEY_HEADER = "__debezium.newkey";
@@ -33,11 +35,19 @@ final class EventVersions {
             .mapToObj(
                 index ->
                     new VersionColumn(
-                        index, format.getMapping().getPath(schema.getColumn(index)).getFlatName().equals(LSN)))
+                        index,
+                        format
+                            .getMapping()
+                            .getPath(schema.getColumn(index))
+                            .getFlatName()
+                            .equals(LSN)))
             .toList();
   }
 
-  /** Records or adjusts the versions of the rows from {@code firstRow}, which are those of one event. */
+  /**
+   * Records or adjusts the versions of the rows from {@code firstRow}, which are those of one
+   * event.
+   */
   void handleRows(SourceRecord record, String operation, RowBatch output, int firstRow) {
     SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
     for (VersionColumn column : columns) {

@@ -14,7 +14,7 @@ public final class FieldHistory {
   private final BitSet snapshotColumns = new BitSet();
   private final BitSet largeColumns = new BitSet();
   private final SnapshotVersions snapshotVersions = new SnapshotVersions();
-private boolean hasOldRows;
+  private boolean hasOldRows;
   private EventFields.@Nullable LaterEvents laterEvents;
 
   /** Adds what {@link #writeFields} has written. */

@@ -22,9 +22,12 @@ final class NestedDecimals {
     this.output = output;
   }
 
-  /** Returns whether the Kafka Connect schema {@code type} is a decimal, or contains one or JSON. */
+  /**
+   * Returns whether the Kafka Connect schema {@code type} is a decimal, or contains one or JSON.
+   */
   static boolean needsConversion(JsonNode type) {
-    return LogicalType.fromConnectType(type).category() != LogicalType.Category.JSON && hasEncodedValue(type);
+    return LogicalType.fromConnectType(type).category() != LogicalType.Category.JSON
+        && hasEncodedValue(type);
   }
 
   private static boolean hasEncodedValue(JsonNode type) {
@@ -39,7 +42,9 @@ final class NestedDecimals {
             || type.path("fields").valueStream().anyMatch(NestedDecimals::hasEncodedValue));
   }
 
-  /** Writes the JSON in {@code text}. Other text, such as a placeholder of Debezium, stays a string. */
+  /**
+   * Writes the JSON in {@code text}. Other text, such as a placeholder of Debezium, stays a string.
+   */
   static void writeJsonText(JsonGenerator output, String text) {
     if (isOneValue(text)) {
       output.writeRawValue(text);
@@ -75,9 +80,11 @@ final class NestedDecimals {
     JsonToken token = input.currentToken();
     if (token == JsonToken.VALUE_STRING && logicalType.category() == LogicalType.Category.DECIMAL) {
       output.writeNumber(decodeDecimal(input.getBinaryValue(), logicalType.scale()));
-    } else if (token == JsonToken.VALUE_STRING && logicalType.category() == LogicalType.Category.JSON) {
+    } else if (token == JsonToken.VALUE_STRING
+        && logicalType.category() == LogicalType.Category.JSON) {
       writeJsonText(output, input.getString());
-    } else if (token == JsonToken.START_OBJECT && logicalType.category() == LogicalType.Category.VARIABLE_DECIMAL) {
+    } else if (token == JsonToken.START_OBJECT
+        && logicalType.category() == LogicalType.Category.VARIABLE_DECIMAL) {
       copyVariableDecimal();
     } else if (token == JsonToken.START_OBJECT) {
       output.writeStartObject();

@@ -1,11 +1,11 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.source.fetch.TransactionOutcomes;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.kafka.common.ClientSettings;
 import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
+import io.epochlog.connector.kafka.source.fetch.TransactionOutcomes;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import io.epochlog.core.schema.Schema;
@@ -46,8 +46,8 @@ public record KafkaOptions(
     DeadLetterOptions deadLetters,
     String consumerGroup,
     int topicCount,
-TransactionOutcomes transactionOutcomes,
- TopicState state) {
+    TransactionOutcomes transactionOutcomes,
+    TopicState state) {
   static final String PARTITIONS = "partitions";
   static final String KEY_ORDER_CHECK = "key_order_check";
   static final String ACCEPT_ORDER = "accept_order";
@@ -115,7 +115,7 @@ TransactionOutcomes transactionOutcomes,
         DeadLetterOptions.parse(options),
         options.getString("consumer_group", ""),
         (int) options.getLong(TOPIC_COUNT, 1),
-TransactionOutcomes.parse(options),
+        TransactionOutcomes.parse(options),
         state);
   }
 

@@ -17,7 +17,6 @@ import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.config.TopicConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -145,7 +144,8 @@ final class LagMeter {
         sampleEnds.add(needsSample ? ends.get(partition) : 0);
       }
       List<PartitionPosition> reached =
-          TopicScan.sampleTimestamps( options,
+          TopicScan.sampleTimestamps(
+              options,
               starts,
               sampleEnds,
               (partition, chunk, index) -> {

@@ -1,19 +1,19 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.format.SnapshotVersions;
-import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
-import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.epochlog.connector.kafka.format.FieldHistory;
+import io.epochlog.connector.kafka.format.SnapshotVersions;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
+import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
+import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,7 +65,8 @@ public final class PartitionHistory {
       endOffsetSum = input.isAtEnd() ? 0 : input.readInt64();
       for (int count = input.isAtEnd() ? 0 : input.readInt32(); count > 0; count--) {
         openTransactions.add(
-            new OpenTransaction(input.readInt64(), input.readInt32(), input.readInt64(), input.readSInt64()));
+            new OpenTransaction(
+                input.readInt64(), input.readInt32(), input.readInt64(), input.readSInt64()));
       }
       if (!input.isAtEnd()) {
         fields.getSnapshotVersions().readVersions(input);
@@ -108,7 +109,7 @@ public final class PartitionHistory {
         output.writeInt64NoTag(endOffsetSum);
       }
       if (hasExtension) {
-output.writeInt32NoTag(openTransactions.size());
+        output.writeInt32NoTag(openTransactions.size());
         for (OpenTransaction open : openTransactions) {
           writeIntegers(output, open.producerId(), open.producerEpoch(), open.firstOffset());
           output.writeSInt64NoTag(open.nextEpochOffset());
@@ -139,7 +140,9 @@ output.writeInt32NoTag(openTransactions.size());
     claim = newClaim;
   }
 
-  /** Returns the transactions with saved or skipped records, or an omitted marker, and no known end. */
+  /**
+   * Returns the transactions with saved or skipped records, or an omitted marker, and no known end.
+   */
   List<OpenTransaction> getOpenTransactions() {
     return List.copyOf(openTransactions);
   }

@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.client.connector.InputRequirement;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
@@ -111,7 +111,11 @@ final class PartitionReader {
       history.getFields().getLargeColumns().set((int) column);
     }
     history.getFields().setLaterEvents(laterEvents);
-    history.getFields().getSnapshotVersions().setAdjustsVersions(guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY));
+    history
+        .getFields()
+        .getSnapshotVersions()
+        .setAdjustsVersions(
+            guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY));
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();
@@ -128,7 +132,7 @@ final class PartitionReader {
   }
 
   ByteString getOffset() {
- updateOpenTransactions();
+    updateOpenTransactions();
     if (placement != null
         && (encodedOffset == null || !placement.getClaim().equals(encodedClaim))) {
       encodedClaim = placement.getClaim();
@@ -192,7 +196,9 @@ final class PartitionReader {
         && !letters.isFull()
         && System.nanoTime() - resumeNanos >= 0
         && (rejection == null || isRetryDue())) {
-      queue = fetcher.openCheckedQueue(partition, position, history.getOpenTransactions(), inputListener);
+      queue =
+          fetcher.openCheckedQueue(
+              partition, position, history.getOpenTransactions(), inputListener);
       recordIndex = 0;
     }
     int recordCount = 0;
@@ -221,7 +227,7 @@ final class PartitionReader {
   }
 
   void closeQueue() {
- updateOpenTransactions();
+    updateOpenTransactions();
     if (queue != null) {
       fetcher.closeQueue(queue);
       queue = null;
@@ -230,7 +236,8 @@ final class PartitionReader {
 
   /** The queue is ahead, and has verified each transaction that it no longer lists. */
   private void updateOpenTransactions() {
-    if (queue != null && history.setOpenTransactions(queue.getOpenTransactions(position.offset()))) {
+    if (queue != null
+        && history.setOpenTransactions(queue.getOpenTransactions(position.offset()))) {
       encodedOffset = null;
     }
   }

@@ -27,7 +27,10 @@ record SavedRowsCheck(KafkaOptions options, Schema schema, List<Split> splits) {
       }
     }
     for (Split split : splits) {
-      if (new PartitionHistory(split.offset()).getFields().getSnapshotVersions().hasLowerSavedVersion()) {
+      if (new PartitionHistory(split.offset())
+          .getFields()
+          .getSnapshotVersions()
+          .hasLowerSavedVersion()) {
         unproven.add(InputRequirement.HIGHEST_VERSION_PER_KEY);
       }
       PartitionPosition position = options.state().getPosition(split);

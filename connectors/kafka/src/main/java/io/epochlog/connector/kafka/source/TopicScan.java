@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.client.memory.MemoryPool;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SplitError;
+import io.epochlog.client.memory.MemoryPool;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
@@ -39,10 +39,12 @@ public final class TopicScan {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   /**
-   * Bounds the scans of this process, such as those of a worker's monitors, by half of the heap that
-   * its budget leaves free. They cannot use their job's account, which a job at its cap may exhaust.
+   * Bounds the scans of this process, such as those of a worker's monitors, by half of the heap
+   * that its budget leaves free. They cannot use their job's account, which a job at its cap may
+   * exhaust.
    */
-  static final MemoryPool SCAN_MEMORY = new MemoryPool(Runtime.getRuntime().maxMemory() / 16, System::nanoTime);
+  static final MemoryPool SCAN_MEMORY =
+      new MemoryPool(Runtime.getRuntime().maxMemory() / 16, System::nanoTime);
 
   /** Receives each partition's records in order. */
   public interface RecordVisitor {
@@ -156,7 +158,11 @@ public final class TopicScan {
   private static TopicScan createSample(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
     return new TopicScan(
-        new TopicGuard(options), new ArrayList<>(createPositions(starts)), ends, visitor, SAMPLE_BYTES);
+        new TopicGuard(options),
+        new ArrayList<>(createPositions(starts)),
+        ends,
+        visitor,
+        SAMPLE_BYTES);
   }
 
   public static List<PartitionPosition> createPositions(List<Long> offsets) {

@@ -393,26 +393,31 @@ class ConnectRecordTest {
 
   @ParameterizedTest
   @CsvSource({"true, 50", "false, 40"})
-  void raisesAChangeThatOverlapsTheSnapshotOnlyForAVersionedSink(boolean hasVersions, long expectedVersion) {
+  void raisesAChangeThatOverlapsTheSnapshotOnlyForAVersionedSink(
+      boolean hasVersions, long expectedVersion) {
     DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
     fixture.getSnapshotVersions().setAdjustsVersions(hasVersions);
     String event = "{'op':'%s','before':{'id':1},'after':{'id':1},'source':{'lsn':%d}}";
     assertThat(fixture.decodeText(null, event.formatted("r", 50))).isEqualTo("INSERT 1|50");
 
-    assertThat(fixture.decodeText(null, event.formatted("u", 40))).isEqualTo("UPDATE_AFTER 1|" + expectedVersion);
-    assertThat(fixture.decodeText(null, event.formatted("d", 40))).isEqualTo("DELETE 1|" + expectedVersion);
+    assertThat(fixture.decodeText(null, event.formatted("u", 40)))
+        .isEqualTo("UPDATE_AFTER 1|" + expectedVersion);
+    assertThat(fixture.decodeText(null, event.formatted("d", 40)))
+        .isEqualTo("DELETE 1|" + expectedVersion);
     assertThat(fixture.decodeText(null, event.formatted("c", 60))).isEqualTo("INSERT 1|60");
     assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
   }
 
   @Test
   void ordersTheDeleteOfAChangedPrimaryKeyBeforeItsInsert() {
-    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn").setOption("debezium.full_before", "true");
+    DecoderFixture fixture =
+        createEventFixture("lsn int64 $event.source.lsn").setOption("debezium.full_before", "true");
     fixture.getSnapshotVersions().setAdjustsVersions(true);
     String event = "{'op':'d','before':{'id':1},'source':{'lsn':50}}";
 
     assertThat(fixture.decodeText(null, event)).isEqualTo("DELETE 1|50");
-    assertThat(fixture.setHeaderName("__debezium.newkey").decodeText(null, event)).isEqualTo("DELETE 1|49");
+    assertThat(fixture.setHeaderName("__debezium.newkey").decodeText(null, event))
+        .isEqualTo("DELETE 1|49");
   }
 
   @Test
@@ -423,7 +428,8 @@ class ConnectRecordTest {
 
     assertThat(fixture.decodeText(null, event.formatted("'{\\'limit\\': 5.0}','12',null")))
         .isEqualTo("INSERT 1|[{\"limit\": 5.0},12,null]");
-    assertThat(fixture.decodeText(null, event.formatted("'__debezium_unavailable_value'"))).contains(TOAST_ERROR);
+    assertThat(fixture.decodeText(null, event.formatted("'__debezium_unavailable_value'")))
+        .contains(TOAST_ERROR);
   }
 
   @Test
@@ -433,7 +439,11 @@ class ConnectRecordTest {
           "{'type':'record','name':'Row','fields':[{'name':'id','type':'long'},{'name':'v','type':{'type':'array','items':{'type':'string','connect.name':'io.debezium.data.Json'}}}]}";
       int schemaId = registry.registerSchema("events-value", "AVRO", row.replace('\'', '"'));
 
-      assertThat(decodeAvro(new DecoderFixture("id int64", "v json").setRegistry("avro", registry), schemaId, "0202047b7d00"))
+      assertThat(
+              decodeAvro(
+                  new DecoderFixture("id int64", "v json").setRegistry("avro", registry),
+                  schemaId,
+                  "0202047b7d00"))
           .isEqualTo("INSERT 1|[{}]");
     }
   }

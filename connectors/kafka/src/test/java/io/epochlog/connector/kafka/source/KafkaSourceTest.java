@@ -1,15 +1,15 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
-import com.google.common.collect.Iterables;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
+import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.testing.KafkaCluster;
@@ -360,13 +360,18 @@ class KafkaSourceTest extends SourceContract {
   /** The worker would otherwise take an empty buffer for a drained source, and sleep. */
   @Test
   void hasBlockedInputWhileABacklogExceedsItsBuffer() throws Exception {
-    SourceSetup setup = createTopic(1).setOption("buffer_size", "1KiB").setOption("properties.max.partition.fetch.bytes", "1");
+    SourceSetup setup =
+        createTopic(1)
+            .setOption("buffer_size", "1KiB")
+            .setOption("properties.max.partition.fetch.bytes", "1");
     topic.sendValues(0, formatRows(0, 1));
     topic.sendValues(0, formatRows(1, 2));
     SourceDriver driver = openReader(setup.createSource(SCHEMA));
 
     assertThat(driver.pollRows(1).getReader().hasBlockedInput()).isTrue();
-    driver.pollRows(2).pollUntil("the end of the backlog", 3, () -> !driver.getReader().hasBlockedInput());
+    driver
+        .pollRows(2)
+        .pollUntil("the end of the backlog", 3, () -> !driver.getReader().hasBlockedInput());
   }
 
   @Test
@@ -382,13 +387,16 @@ class KafkaSourceTest extends SourceContract {
     first.commitTransaction();
     SourceDriver driver = openReader(setup.createSource(SCHEMA)).pollRows(1);
 
-    assertThat(readOpenTransactions(driver)).extracting(OpenTransaction::firstOffset).containsExactly(0L);
+    assertThat(readOpenTransactions(driver))
+        .extracting(OpenTransaction::firstOffset)
+        .containsExactly(0L);
     second.commitTransaction();
     driver.pollUntil("both markers", 2, () -> readOpenTransactions(driver).isEmpty());
   }
 
   private static List<OpenTransaction> readOpenTransactions(SourceDriver driver) {
-    return new PartitionHistory(Iterables.getOnlyElement(driver.getReader().getOffsets().values())).getOpenTransactions();
+    return new PartitionHistory(Iterables.getOnlyElement(driver.getReader().getOffsets().values()))
+        .getOpenTransactions();
   }
 
   @Test
@@ -403,7 +411,8 @@ class KafkaSourceTest extends SourceContract {
         List.of(1L),
         (_, _, _) -> freeByteCounts.add(TopicScan.SCAN_MEMORY.getFreeBytes()));
 
-    await("the release of the record").until(() -> TopicScan.SCAN_MEMORY.getFreeBytes() >= freeByteCounts.getFirst() + 500_000);
+    await("the release of the record")
+        .until(() -> TopicScan.SCAN_MEMORY.getFreeBytes() >= freeByteCounts.getFirst() + 500_000);
   }
 
   @Test

@@ -14,9 +14,13 @@ class PartitionHistoryTest {
   void keepsOpenTransactionsAndSnapshotVersionsWithoutAClaim() throws IOException {
     ByteString position = new PartitionPosition(9, 0).encode();
     PartitionHistory history = new PartitionHistory(position);
-    history.setOpenTransactions(List.of(new OpenTransaction(7, 1, 3, -1), new OpenTransaction(8, 2, 4, 6)));
+    history.setOpenTransactions(
+        List.of(new OpenTransaction(7, 1, 3, -1), new OpenTransaction(8, 2, 4, 6)));
     // A lower version is saved, and column 1 has the snapshot version 50.
-    history.getFields().getSnapshotVersions().readVersions(CodedInputStream.newInstance(new byte[] {1, 1, 1, 50}));
+    history
+        .getFields()
+        .getSnapshotVersions()
+        .readVersions(CodedInputStream.newInstance(new byte[] {1, 1, 1, 50}));
     ByteString offset = history.addPrefix(position);
 
     PartitionHistory restored = new PartitionHistory(offset);

@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
@@ -9,6 +7,7 @@ import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A real broker that throttles the source for longer than its {@code timeout}. */
 @Tag("server")
@@ -64,12 +64,16 @@ class QuotaTest {
 
   /** The quota stands in for revoked credentials: the first producer's backups take hours. */
   @Test
-  void replacesTheProducerOfBackupsWhenItsPropertiesChange(@TempDir Path directory) throws Exception {
+  void replacesTheProducerOfBackupsWhenItsPropertiesChange(@TempDir Path directory)
+      throws Exception {
     Path properties = Files.writeString(directory.resolve("kafka.properties"), "client.id=revoked");
     try (KafkaTopic letters = new KafkaTopic(cluster, 1)) {
-      setup.setOption("dead_letter_topic", letters.getName()).setOption("properties_file", properties.toString());
+      setup
+          .setOption("dead_letter_topic", letters.getName())
+          .setOption("properties_file", properties.toString());
       letters.setProduceQuota("revoked", 1);
-      topic.sendValues(0, IntStream.range(0, 10).mapToObj(index -> "x".repeat(100_000) + index).toList());
+      topic.sendValues(
+          0, IntStream.range(0, 10).mapToObj(index -> "x".repeat(100_000) + index).toList());
       topic.sendValues(0, List.of(SourceJob.formatRow(1, 1)));
       try (SourceJob job = new SourceJob(setup.resolveOptions(), InputRequirement.EVERY_RECORD)) {
         SourceDriver driver = job.resumeJob();

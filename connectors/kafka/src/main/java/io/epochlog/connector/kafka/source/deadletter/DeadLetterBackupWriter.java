@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
-import org.apache.kafka.common.errors.InterruptException;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.connector.kafka.source.KafkaOptions;
@@ -20,6 +19,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.InterruptException;
 
 /**
  * Writes the {@linkplain DeadLetterBackups backups} of one topic's dead letters on one worker. Its
@@ -34,7 +34,7 @@ public final class DeadLetterBackupWriter {
   private static final Duration TRANSACTION_DURATION = Duration.ofSeconds(1);
   private static final int TRANSACTION_TIMEOUT_MILLIS = 15_000;
 
-private static final Duration PROPERTIES_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration PROPERTIES_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private record Request(
       ProducerRecord<byte[], byte[]> backup, CompletableFuture<RecordMetadata> result) {}
@@ -123,10 +123,11 @@ private static final Duration PROPERTIES_CHECK_INTERVAL = Duration.ofSeconds(1);
   }
 
   /**
-   * A producer keeps its credentials, and retries with revoked ones for minutes. Closing it fails its
-   * backups, which the partitions then request from the next producer.
+   * A producer keeps its credentials, and retries with revoked ones for minutes. Closing it fails
+   * its backups, which the partitions then request from the next producer.
    */
-  private void closeAtNewProperties(KafkaProducer<byte[], byte[]> producer, Map<String, Object> properties) {
+  private void closeAtNewProperties(
+      KafkaProducer<byte[], byte[]> producer, Map<String, Object> properties) {
     try {
       do {
         Thread.sleep(PROPERTIES_CHECK_INTERVAL);

@@ -20,7 +20,7 @@ final class AbortedTransactions {
   private final TransactionOutcomes outcomes;
 
   AbortedTransactions(PartitionData fetched, TransactionOutcomes outcomes) {
-this.outcomes = outcomes;
+    this.outcomes = outcomes;
     if (fetched.abortedTransactions() != null) {
       pending.addAll(fetched.abortedTransactions());
     }
@@ -32,7 +32,10 @@ this.outcomes = outcomes;
       producerIds.add(pending.remove().producerId());
     }
     if (!batch.isControlBatch()) {
-      return !batch.isTransactional() || outcomes.findOutcome(batch.producerId(), batch.producerEpoch()).orElse(!producerIds.contains(batch.producerId()));
+      return !batch.isTransactional()
+          || outcomes
+              .findOutcome(batch.producerId(), batch.producerEpoch())
+              .orElse(!producerIds.contains(batch.producerId()));
     }
     for (Record marker : batch) {
       if (ControlRecordType.parse(marker.key()) == ControlRecordType.ABORT) {

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.connector.text.JsonObjectParser;
@@ -14,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -38,10 +38,11 @@ public final class BatchDecoder implements AutoCloseable {
   private final GapPolicy gaps;
   private final MarkerCheck markers;
   private final boolean omitsContents;
-private final int leaderEpoch;
+  private final int leaderEpoch;
 
   /** Its position is that of the next batch. */
   private final ByteBuffer batchBuffer;
+
   private final BufferSupplier buffers = BufferSupplier.create();
   private final int recordLimitBytes;
   private final int chunkBytes;
@@ -63,7 +64,7 @@ private final int leaderEpoch;
   private int blockBytes;
   private boolean finished;
   private @Nullable String stopCause;
-private @Nullable OpenTransaction unverifiedTransaction;
+  private @Nullable OpenTransaction unverifiedTransaction;
 
   /**
    * What a decoder returns.
@@ -72,15 +73,20 @@ private @Nullable OpenTransaction unverifiedTransaction;
    * @param omitsContents whether each entry has only its offset and timestamp
    * @param leaderEpoch the partition's epoch at the request, or -1 if it is unknown
    */
-  record Options(TransactionOutcomes outcomes, int recordLimitBytes, boolean omitsContents, int leaderEpoch) {}
+  record Options(
+      TransactionOutcomes outcomes, int recordLimitBytes, boolean omitsContents, int leaderEpoch) {}
 
   BatchDecoder(
-      PartitionData fetched, PartitionPosition start, GapPolicy gaps, MarkerCheck markers, Options options) {
+      PartitionData fetched,
+      PartitionPosition start,
+      GapPolicy gaps,
+      MarkerCheck markers,
+      Options options) {
     this.gaps = gaps;
     this.markers = markers;
     recordLimitBytes = options.recordLimitBytes();
     omitsContents = options.omitsContents();
-leaderEpoch = options.leaderEpoch();
+    leaderEpoch = options.leaderEpoch();
     batchBuffer = ((MemoryRecords) FetchResponse.recordsOrFail(fetched)).buffer().slice();
     partition = fetched.partitionIndex();
     batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
@@ -105,7 +111,9 @@ leaderEpoch = options.leaderEpoch();
     return largestRecordBytes;
   }
 
-  /** Returns the transaction before which the decoder has finished, because its marker is unseen. */
+  /**
+   * Returns the transaction before which the decoder has finished, because its marker is unseen.
+   */
   @Nullable OpenTransaction getUnverifiedTransaction() {
     return unverifiedTransaction;
   }
@@ -176,13 +184,18 @@ leaderEpoch = options.leaderEpoch();
     RecordBatch batch = batches.next();
     batch.ensureValid();
     stopCause = markers.findStopCause(batch.baseOffset(), nextOffset).orElse(null);
-    blockBytes = RecordStream.computeBlockBytes(batch, batchBuffer.slice(batchBuffer.position(), batch.sizeInBytes()));
+    blockBytes =
+        RecordStream.computeBlockBytes(
+            batch, batchBuffer.slice(batchBuffer.position(), batch.sizeInBytes()));
     batchBuffer.position(batchBuffer.position() + batch.sizeInBytes());
     int requiredLimitBytes = Math.min(MAX_RECORD_BYTES, Math.ceilDiv(blockBytes, 2));
     largestRecordBytes = Math.max(largestRecordBytes, requiredLimitBytes);
     unverifiedTransaction =
-        stopCause == null ? markers.findUnverifiedTransaction(batch, leaderEpoch).orElse(null) : null;
-    finished = stopCause != null || unverifiedTransaction != null || requiredLimitBytes > recordLimitBytes;
+        stopCause == null
+            ? markers.findUnverifiedTransaction(batch, leaderEpoch).orElse(null)
+            : null;
+    finished =
+        stopCause != null || unverifiedTransaction != null || requiredLimitBytes > recordLimitBytes;
     if (finished) {
       return;
     }

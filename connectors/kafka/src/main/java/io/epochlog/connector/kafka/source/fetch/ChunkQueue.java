@@ -1,13 +1,13 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import java.util.Objects;
-import java.util.List;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.source.PartitionPosition;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.jspecify.annotations.Nullable;
 
 /**

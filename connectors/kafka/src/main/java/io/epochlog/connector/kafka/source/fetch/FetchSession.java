@@ -346,7 +346,8 @@ final class FetchSession implements AutoCloseable {
           cursor.getQueue().getPartition(),
           new FetchRequest.PartitionData(
               topicId,
-              cursor.getRequestOffset(), FetchRequest.INVALID_LOG_START_OFFSET,
+              cursor.getRequestOffset(),
+              FetchRequest.INVALID_LOG_START_OFFSET,
               config.getInt(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG),
               leaderEpoch));
     }

@@ -70,13 +70,14 @@ final class FetchedRecords implements AutoCloseable {
                 cursor.getPosition(),
                 gaps,
                 cursor.getQueue().getMarkers(),
-                fetcher.createDecoderOptions(memory.getRecordLimitBytes(), cursor.getLeaderEpoch()));
+                fetcher.createDecoderOptions(
+                    memory.getRecordLimitBytes(), cursor.getLeaderEpoch()));
       }
       boolean queueOpen = fetcher.addChunk(cursor.getQueue(), decoder.decodeChunk(), memory);
       if (decoder.isFinished() || !queueOpen) {
         cursor.recordLargestRecord(decoder.getLargestRecordBytes());
         cursor.setUnverifiedTransaction(decoder.getUnverifiedTransaction());
-String stopCause = decoder.getStopCause();
+        String stopCause = decoder.getStopCause();
         if (stopCause == null) {
           cursor.finishFetch(horizon, fetched.lastStableOffset());
         } else {

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import java.util.List;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.SplitError;
@@ -12,6 +11,7 @@ import io.epochlog.connector.kafka.source.TopicGuard;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -78,7 +78,8 @@ public final class Fetcher {
   }
 
   BatchDecoder.Options createDecoderOptions(int recordLimitBytes, int leaderEpoch) {
-    return new BatchDecoder.Options(options.transactionOutcomes(), recordLimitBytes, omitsContents, leaderEpoch);
+    return new BatchDecoder.Options(
+        options.transactionOutcomes(), recordLimitBytes, omitsContents, leaderEpoch);
   }
 
   IsolationLevel getIsolationLevel() {
@@ -107,9 +108,15 @@ public final class Fetcher {
     return queue;
   }
 
-  /** Like {@link #openQueue}, and stops at an omitted marker, also of one of {@code openTransactions}. */
+  /**
+   * Like {@link #openQueue}, and stops at an omitted marker, also of one of {@code
+   * openTransactions}.
+   */
   public synchronized ChunkQueue openCheckedQueue(
-      int partition, PartitionPosition start, List<OpenTransaction> openTransactions, Runnable inputListener) {
+      int partition,
+      PartitionPosition start,
+      List<OpenTransaction> openTransactions,
+      Runnable inputListener) {
     ChunkQueue queue = openQueue(partition, start, inputListener);
     // The fetch thread needs this object's lock to see the queue.
     queue.startMarkerCheck(openTransactions);

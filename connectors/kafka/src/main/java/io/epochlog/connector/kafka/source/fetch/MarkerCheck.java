@@ -28,7 +28,9 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
   /** Returns the check that scans the batches from {@code offset} again. */
   MarkerCheck restartAt(long offset) {
     return new MarkerCheck(
-        openTransactions.stream().filter(open -> open.lacksMarker() || open.firstOffset() < offset).toList(),
+        openTransactions.stream()
+            .filter(open -> open.lacksMarker() || open.firstOffset() < offset)
+            .toList(),
         offset);
   }
 
@@ -67,7 +69,8 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
     }
 
     unmarked.addAll(openByProducer.values());
-    unmarked.removeIf(open -> outcomes.findOutcome(open.producerId(), open.producerEpoch()).isPresent());
+    unmarked.removeIf(
+        open -> outcomes.findOutcome(open.producerId(), open.producerEpoch()).isPresent());
     return new MarkerCheck(List.copyOf(unmarked), nextOffset);
   }
 
@@ -77,26 +80,35 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
       return Optional.empty();
     }
     return openTransactions.stream()
-        .filter(open -> open.producerId() == batch.producerId() && open.firstOffset() <= batch.baseOffset())
+        .filter(
+            open ->
+                open.producerId() == batch.producerId() && open.firstOffset() <= batch.baseOffset())
         .findFirst();
   }
 
   private static void addBatch(
-      RecordBatch batch, Map<Long, OpenTransaction> openByProducer, List<OpenTransaction> unmarked) {
+      RecordBatch batch,
+      Map<Long, OpenTransaction> openByProducer,
+      List<OpenTransaction> unmarked) {
     OpenTransaction open = openByProducer.get(batch.producerId());
     if (open != null && open.producerEpoch() == batch.producerEpoch()) {
       return;
     }
-    if (open != null && unmarked.stream().noneMatch(known -> known.formatId().equals(open.formatId()))) {
+    if (open != null
+        && unmarked.stream().noneMatch(known -> known.formatId().equals(open.formatId()))) {
       batch.ensureValid();
       unmarked.add(
-          new OpenTransaction(open.producerId(), open.producerEpoch(), open.firstOffset(), batch.baseOffset()));
+          new OpenTransaction(
+              open.producerId(), open.producerEpoch(), open.firstOffset(), batch.baseOffset()));
     }
     openByProducer.put(
-        batch.producerId(), new OpenTransaction(batch.producerId(), batch.producerEpoch(), batch.baseOffset(), -1));
+        batch.producerId(),
+        new OpenTransaction(batch.producerId(), batch.producerEpoch(), batch.baseOffset(), -1));
   }
 
-  /** Says why the partition must stop at {@code offset}, before the batch at {@code batchOffset}. */
+  /**
+   * Says why the partition must stop at {@code offset}, before the batch at {@code batchOffset}.
+   */
   Optional<String> findStopCause(long batchOffset, long offset) {
     return openTransactions.stream()
         .filter(open -> open.lacksMarker() && open.firstOffset() <= batchOffset)

@@ -5,7 +5,8 @@ package io.epochlog.connector.kafka.source.fetch;
  *
  * @param nextEpochOffset where the producer has begun a later epoch without that marker, or -1
  */
-public record OpenTransaction(long producerId, int producerEpoch, long firstOffset, long nextEpochOffset) {
+public record OpenTransaction(
+    long producerId, int producerEpoch, long firstOffset, long nextEpochOffset) {
   /** Returns the transaction's entry in {@link TransactionOutcomes}. */
   String formatId() {
     return producerId + "/" + producerEpoch;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.connector.kafka.source.KafkaOptions;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +73,10 @@ final class PartitionCursor {
     return queue.getFetchPosition().withLossCount(options.state().baseline().getLossCount());
   }
 
-  /** Returns the offset of the next request, which is ahead of the position in a search for a marker. */
+  /**
+   * Returns the offset of the next request, which is ahead of the position in a search for a
+   * marker.
+   */
   long getRequestOffset() {
     return unverifiedTransaction == null ? getPosition().offset() : queue.getMarkers().endOffset();
   }

@@ -1,15 +1,15 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import com.google.common.primitives.Ints;
-import org.apache.kafka.common.record.internal.CompressionType;
 import com.google.common.io.ByteStreams;
 import com.google.common.io.CountingInputStream;
+import com.google.common.primitives.Ints;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.MemoryRecordsBuilder;
@@ -46,11 +46,13 @@ final class RecordStream implements AutoCloseable {
    * takes at once. Snappy needs a whole block, and librdkafka writes a batch as one.
    */
   static int computeBlockBytes(RecordBatch batch, ByteBuffer stored) {
-    if (batch.compressionType() != CompressionType.SNAPPY || !(batch instanceof DefaultRecordBatch)) {
+    if (batch.compressionType() != CompressionType.SNAPPY
+        || !(batch instanceof DefaultRecordBatch)) {
       return 0;
     }
     stored.position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
-    if (stored.remaining() < FRAMED_HEADER_BYTES || stored.getLong(stored.position()) != FRAMED_MAGIC) {
+    if (stored.remaining() < FRAMED_HEADER_BYTES
+        || stored.getLong(stored.position()) != FRAMED_MAGIC) {
       return addBlockBytes(stored);
     }
     int maxBytes = 0;
@@ -67,9 +69,12 @@ final class RecordStream implements AutoCloseable {
     return maxBytes;
   }
 
-  /** Adds the size of {@code block}, which the decompressor copies, to the size that it declares. */
+  /**
+   * Adds the size of {@code block}, which the decompressor copies, to the size that it declares.
+   */
   private static int addBlockBytes(ByteBuffer block) {
-    return Ints.saturatedCast(block.remaining() + Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(block)));
+    return Ints.saturatedCast(
+        block.remaining() + Integer.toUnsignedLong(ByteUtils.readUnsignedVarint(block)));
   }
 
   /** Moves to the next record, and returns whether there is one. */

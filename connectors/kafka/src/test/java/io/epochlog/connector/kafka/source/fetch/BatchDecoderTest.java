@@ -1,20 +1,17 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import com.google.common.hash.Hashing;
-import org.xerial.snappy.Snappy;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.record.internal.DefaultRecordBatch;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.testing.ExpectedFailure;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,13 +23,16 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.xerial.snappy.Snappy;
 
 /** Batches that a current broker does not accept from a producer. */
 class BatchDecoderTest {
@@ -115,10 +115,17 @@ class BatchDecoderTest {
   @Test
   void copiesNoRecordForItsTimestamp() {
     MemoryRecords batch =
-        MemoryRecords.withRecords(11L, Compression.zstd().build(), new SimpleRecord(5, new byte[4 << 20]));
+        MemoryRecords.withRecords(
+            11L, Compression.zstd().build(), new SimpleRecord(5, new byte[4 << 20]));
 
     try (BatchDecoder decoder =
-        createDecoder(batch, new BatchDecoder.Options(OPTIONS.transactionOutcomes(), 1 << 16, /* omitsContents= */ true, /* leaderEpoch= */ -1))) {
+        createDecoder(
+            batch,
+            new BatchDecoder.Options(
+                OPTIONS.transactionOutcomes(),
+                1 << 16,
+                /* omitsContents= */ true,
+                /* leaderEpoch= */ -1))) {
       RecordChunk chunk = decoder.decodeChunk();
 
       assertThat(chunk.getEntry(0).timestampMillis()).isEqualTo(5);
@@ -131,7 +138,8 @@ class BatchDecoderTest {
   void opensASnappyBlockOnlyWithinItsLimit() throws IOException {
     SimpleRecord[] records = new SimpleRecord[4000];
     Arrays.fill(records, new SimpleRecord(new byte[1000]));
-    MemoryRecords batch = compressAsOneBlock(MemoryRecords.withRecords(11L, Compression.NONE, records));
+    MemoryRecords batch =
+        compressAsOneBlock(MemoryRecords.withRecords(11L, Compression.NONE, records));
 
     int requiredBytes;
     try (BatchDecoder decoder = createDecoder(batch)) {
@@ -141,7 +149,13 @@ class BatchDecoderTest {
       requiredBytes = decoder.getLargestRecordBytes();
     }
     try (BatchDecoder decoder =
-        createDecoder(batch, new BatchDecoder.Options(OPTIONS.transactionOutcomes(), requiredBytes, /* omitsContents= */ false, /* leaderEpoch= */ -1))) {
+        createDecoder(
+            batch,
+            new BatchDecoder.Options(
+                OPTIONS.transactionOutcomes(),
+                requiredBytes,
+                /* omitsContents= */ false,
+                /* leaderEpoch= */ -1))) {
       assertThat(decoder.decodeChunk().getRecordCount()).isPositive();
       assertThat(decoder.getBlockBytes()).isBetween(4_000_000, 2 * requiredBytes);
     }
@@ -151,7 +165,8 @@ class BatchDecoderTest {
     int headerBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
     byte[] bytes = Utils.toArray(plain.buffer());
     byte[] block = Snappy.compress(Arrays.copyOfRange(bytes, headerBytes, bytes.length));
-    ByteBuffer batch = ByteBuffer.allocate(headerBytes + block.length).put(bytes, 0, headerBytes).put(block);
+    ByteBuffer batch =
+        ByteBuffer.allocate(headerBytes + block.length).put(bytes, 0, headerBytes).put(block);
     // These are the length, the attributes, and the checksum of all that follows it.
     batch.putInt(8, batch.capacity() - 12).putShort(21, CompressionType.SNAPPY.id);
     batch.putInt(17, Hashing.crc32c().hashBytes(batch.array(), 21, batch.capacity() - 21).asInt());
@@ -191,7 +206,13 @@ class BatchDecoderTest {
   }
 
   private static BatchDecoder createDecoder(MemoryRecords batch) {
-    return createDecoder(batch, new BatchDecoder.Options(OPTIONS.transactionOutcomes(), 1 << 20, /* omitsContents= */ false, /* leaderEpoch= */ -1));
+    return createDecoder(
+        batch,
+        new BatchDecoder.Options(
+            OPTIONS.transactionOutcomes(),
+            1 << 20,
+            /* omitsContents= */ false,
+            /* leaderEpoch= */ -1));
   }
 
   private static BatchDecoder createDecoder(MemoryRecords batch, BatchDecoder.Options options) {
@@ -205,7 +226,8 @@ class BatchDecoderTest {
             0,
             0,
             /* hasClusterTime= */ false),
-        new MarkerCheck(List.of(), 11).scanBatches(new PartitionData().setRecords(batch), options.outcomes()),
+        new MarkerCheck(List.of(), 11)
+            .scanBatches(new PartitionData().setRecords(batch), options.outcomes()),
         options);
   }
 }

@@ -1,19 +1,18 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.TopicGuard;
-import java.util.Optional;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
+import io.epochlog.connector.kafka.source.TopicGuard;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -69,7 +68,8 @@ class MarkerCheckTest {
     }
 
     assertThat(readOffsets).hasSize(9);
-    assertThat(queue.getOpenTransactions(batches.size())).containsExactly(new OpenTransaction(PRODUCER_ID + 1, 0, 1, -1));
+    assertThat(queue.getOpenTransactions(batches.size()))
+        .containsExactly(new OpenTransaction(PRODUCER_ID + 1, 0, 1, -1));
   }
 
   @Test
@@ -77,7 +77,9 @@ class MarkerCheckTest {
     addRecord(PRODUCER_ID + 1, 0);
     addUnmarkedTransaction(ControlRecordType.COMMIT);
 
-    assertThat(fetchRecords(4)).contains("between offsets 1 and 2", "\"7/1\"").doesNotContain("correct their rows");
+    assertThat(fetchRecords(4))
+        .contains("between offsets 1 and 2", "\"7/1\"")
+        .doesNotContain("correct their rows");
     assertThat(fetchRecords(2)).as("a response that ends before the evidence").isNotNull();
     assertThat(readOffsets).containsExactly(0L);
 
@@ -133,7 +135,8 @@ class MarkerCheckTest {
     batches.add(MemoryRecords.EMPTY);
     addRecord(PRODUCER_ID, 2);
 
-    queue.scanResponse(createResponse(3), KafkaOptions.parse(setup.getOptions()).transactionOutcomes());
+    queue.scanResponse(
+        createResponse(3), KafkaOptions.parse(setup.getOptions()).transactionOutcomes());
 
     assertThat(queue.getMarkers().findStopCause(2, 0)).isEmpty();
   }
@@ -147,7 +150,13 @@ class MarkerCheckTest {
   private void addRecord(long producerId, int epoch) {
     batches.add(
         MemoryRecords.withTransactionalRecords(
-            batches.size(), Compression.NONE, producerId, (short) epoch, 0, 0, new SimpleRecord(new byte[1])));
+            batches.size(),
+            Compression.NONE,
+            producerId,
+            (short) epoch,
+            0,
+            0,
+            new SimpleRecord(new byte[1])));
   }
 
   private void addMarker(int epoch, ControlRecordType type) {
@@ -161,30 +170,45 @@ class MarkerCheckTest {
     batches
         .subList((int) cursor.getRequestOffset(), endOffset)
         .forEach(batch -> bytes.put(batch.buffer()));
-    return new PartitionData().setRecords(MemoryRecords.readableRecords(bytes.flip())).setAbortedTransactions(aborted);
+    return new PartitionData()
+        .setRecords(MemoryRecords.readableRecords(bytes.flip()))
+        .setAbortedTransactions(aborted);
   }
 
-  /** Decodes a response that ends at {@code endOffset}, and returns why the partition has stopped. */
+  /**
+   * Decodes a response that ends at {@code endOffset}, and returns why the partition has stopped.
+   */
   private @Nullable String fetchRecords(int endOffset) {
     KafkaOptions options = KafkaOptions.parse(setup.getOptions());
     PartitionData response = createResponse(endOffset);
-if (!cursor.scanResponse(response)) {
-return null;
-}
+    if (!cursor.scanResponse(response)) {
+      return null;
+    }
     try (BatchDecoder decoder =
         new BatchDecoder(
             response,
             queue.getFetchPosition(),
-            new GapPolicy(options, Set.of(InputRequirement.EVERY_RECORD), /* takesKeyFromRecordKey= */ false, 0, 0, /* hasClusterTime= */ false),
+            new GapPolicy(
+                options,
+                Set.of(InputRequirement.EVERY_RECORD),
+                /* takesKeyFromRecordKey= */ false,
+                0,
+                0,
+                /* hasClusterTime= */ false),
             queue.getMarkers(),
-            new BatchDecoder.Options(options.transactionOutcomes(), 1 << 20, /* omitsContents= */ false, cursor.getLeaderEpoch()))) {
+            new BatchDecoder.Options(
+                options.transactionOutcomes(),
+                1 << 20,
+                /* omitsContents= */ false,
+                cursor.getLeaderEpoch()))) {
       while (!decoder.isFinished()) {
         RecordChunk chunk = decoder.decodeChunk();
         queue.addChunk(chunk, null);
-        IntStream.range(0, chunk.getRecordCount()).forEach(index -> readOffsets.add(chunk.getEntry(index).offset()));
+        IntStream.range(0, chunk.getRecordCount())
+            .forEach(index -> readOffsets.add(chunk.getEntry(index).offset()));
       }
       cursor.setUnverifiedTransaction(decoder.getUnverifiedTransaction());
-return decoder.getStopCause();
+      return decoder.getStopCause();
     }
   }
 }
