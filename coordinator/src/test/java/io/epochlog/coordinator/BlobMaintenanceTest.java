@@ -271,6 +271,32 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void copiesTheLastReplicaOfAnOpenBlobWhileNoBlobCanBePlaced() {
+    ScriptedCoordinator leader = new ScriptedCoordinator(job -> job);
+    BlobPlacement open = leader.commitBlob(100, /* closed= */ false);
+    open.getReplicasList().subList(0, 2).forEach(replica -> leader.stopNode(replica.getNodeId()));
+
+    for (int count = 0; count < 40 && leader.getJob().getGeneration() == 1; count++) {
+      for (String workerId : List.of("worker-0", "worker-1")) {
+        Request.Builder poll = Request.newBuilder();
+        poll.getPollWriterBuilder()
+            .setWriter(leader.getWriterId(workerId))
+            .setPollNumber(100 + count);
+        leader.sendRequest(poll);
+      }
+      leader.runFor(Duration.ofMillis(200));
+    }
+    leader.runFor(Duration.ofSeconds(1));
+
+    assertThat(leader.getStatus().getEventsList())
+        .anyMatch(event -> event.getMessage().contains("closed for its repair"));
+    assertThat(Stream.of("blob-0", "blob-1", "blob-2", "blob-3"))
+        .flatMap(nodeId -> leader.getBlobReply(nodeId).getRepairsList())
+        .map(RepairTask::getBlobId)
+        .containsExactly(open.getBlobId());
+  }
+
+  @Test
   void turnsFullDisksIntoBackpressure() {
     holders.forEach(nodeId -> coordinator.getHeartbeat(nodeId).setFreeBytes(90).setUsedBytes(910));
     coordinator.runFor(Duration.ofMillis(300));

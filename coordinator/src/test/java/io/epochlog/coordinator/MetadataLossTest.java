@@ -12,6 +12,7 @@ import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CheckpointWatermark;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReportBlobNodesRequest;
@@ -391,6 +392,19 @@ class MetadataLossTest {
     assertThat(coordinator.getState().getBlobs().findBlob(savedBlob.getBlobId()).getNodeIdsList())
         .contains("blob-4");
     assertThat(coordinator.getStatus().getUnavailableBlobs()).isZero();
+  }
+
+  @Test
+  void fencesAnExternalWriterThatLostCommandsHaveOpened() {
+    ScriptedCoordinator leader = new ScriptedCoordinator(JobSpec.Builder::clearSource);
+    acceptLoss(leader, 999);
+    Request.Builder poll = Request.newBuilder();
+    poll.getPollWriterBuilder()
+        .getWriterBuilder()
+        .setLogId(ScriptedCoordinator.LOG_ID)
+        .setGeneration(5);
+
+    assertThatThrownBy(() -> leader.call(poll)).hasMessageContaining("open a new writer");
   }
 
   private void sendEmptyRequest(Request.BodyCase kind) {

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
+import io.epochlog.coordinator.state.VnodeCounters;
+import io.epochlog.coordinator.state.sink.ClaimReview;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.OpenReaderRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
@@ -19,6 +23,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The log has an order barrier after epoch 1, and has one later checkpoint. */
 class OrderBarrierTest {
@@ -74,11 +80,32 @@ class OrderBarrierTest {
     assertThat(pollLog(openReader(0, 4), headEpoch).getThroughEpoch()).isEqualTo(headEpoch);
   }
 
+  /** The store lacks the row before the barrier, which is in a vnode of another sink task. */
+  @ParameterizedTest
+  @CsvSource({"mode, increment", "version_column, version"})
+  void restoredSinkWhoseResultDependsOnTheOrderWritesNoLaterRow(String option, String value) {
+    createLog(
+        sink -> {
+          sink.getConnectorBuilder().addOptionsBuilder().setKey(option).addValues(value);
+          return sink;
+        });
+    coordinator.startDelivery();
+    coordinator.runFor(Duration.ofSeconds(1));
+    LogState log = coordinator.getState().getJob("job");
+    SinkState sink = log.getSinks().iterator().next();
+    ClaimReport claim = ClaimReport.newBuilder().addNextSequences(0).setSequenceSum(0).build();
+
+    assertThat(OrderBarriers.computeMinSequenceSum(log, sink)).isOne();
+    assertThat(
+            new ClaimReview(log, sink, new VnodeRange(7, 8), claim).getVerdict().getRetryReason())
+        .contains("lost commits of other vnodes");
+  }
+
   private void createLog(UnaryOperator<SinkSpec.Builder> customizeSink) {
     coordinator =
         new ScriptedCoordinator(
             job -> job, sink -> customizeSink.apply(sink.addInputRequirements("EVERY_RECORD")));
-    commitEpoch();
+    coordinator.commitBlob(100);
     Request.Builder update = Request.newBuilder();
     update
         .getChangeJobBuilder()
@@ -135,12 +162,13 @@ class OrderBarrierTest {
 
   private void commitFirstEpoch(SinkTaskId reader) {
     VnodeRange vnodes = new VnodeRange(reader.getFirstVnode(), reader.getFirstVnode() + 4);
+    VnodeCounters saved = coordinator.getState().getJob("job").getSaved();
     TruncationPoints.Builder points =
         TruncationPoints.newBuilder()
             .setVnodes(VnodeRanges.toMessage(vnodes))
             .addAllEpochs(Collections.nCopies(4, 1L))
-            .addAllNextSequences(Collections.nCopies(4, 0L))
-            .addAllStoredBytes(Collections.nCopies(4, 0L));
+            .addAllNextSequences(saved.getSequences(vnodes))
+            .addAllStoredBytes(saved.getStoredByteCounts(vnodes));
     coordinator.call(
         Request.newBuilder()
             .setReportReader(

@@ -14,7 +14,8 @@ import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * One seed in which the coordinators return from a backup, before the blob nodes. The leader must
@@ -131,12 +132,14 @@ final class RollbackSimulation {
   }
 
   private void waitForReportedLoss() {
-    AtomicReference<String> error = new AtomicReference<>("");
+    Set<String> errors = new TreeSet<>();
     recovery.waitUntil(
         "RollbacksAreReported",
         () -> {
-          admin.fetchStatus().thenAccept(status -> error.set(status.getJobs(0).getLastError()));
-          return error.get().contains("have lost checkpoints") ? "" : "the error is " + error;
+          admin.fetchStatus().thenAccept(status -> errors.add(status.getJobs(0).getLastError()));
+          return errors.stream().anyMatch(error -> error.contains("have lost checkpoints"))
+              ? ""
+              : "the errors are " + errors;
         });
   }
 

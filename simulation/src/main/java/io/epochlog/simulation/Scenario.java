@@ -28,6 +28,7 @@ enum Scenario {
   ORDER_BARRIERS(FaultModel.ORDER_BARRIERS, false),
   CONSUMER(FaultModel.CONSUMER, false),
   CONSUMER_BARRIERS(FaultModel.CONSUMER_BARRIERS, false),
+  REWINDS(FaultModel.REWINDS, false),
   ROLLBACK(FaultModel.ROLLBACK, false),
   RAFT(FaultModel.RAFT, false);
 
@@ -47,6 +48,7 @@ enum Scenario {
     RAFT(9_000_000_000L),
     CONSUMER(9_500_000_000L),
     RESTORES(10_000_000_000L),
+    REWINDS(10_500_000_000L),
     ROLLBACK(11_000_000_000L);
 
     private final long salt;

@@ -69,6 +69,7 @@ final class Simulation {
   private final boolean hasExternalCheckpoints;
   private final boolean hasStaleAnswers;
   private final boolean hasTemporaryRestores;
+  private final boolean hasRewindRaces;
   private final @Nullable DiskPressure diskPressure;
   private final @Nullable BlobNodeFaults blobNodeFaults;
   private final @Nullable WorkerFaults workerFaults;
@@ -80,6 +81,7 @@ final class Simulation {
     FaultModel model = scenario.getFaultModel();
     hasStaleAnswers = model == FaultModel.STALE_ANSWERS;
     hasTemporaryRestores = model == FaultModel.RESTORES;
+    hasRewindRaces = model == FaultModel.REWINDS;
     boolean hasSparseJob = model == FaultModel.SPARSE_JOB;
     boolean hasWorkerShortage = model == FaultModel.WORKER_SHORTAGE;
     boolean hasWorkerFaults = model == FaultModel.WORKER_FAULT || hasWorkerShortage;
@@ -155,17 +157,15 @@ final class Simulation {
         seed,
         new World(scenario.saltSeed(seed)),
         world -> {
-          if (scenario == Scenario.RAFT) {
-            RaftSimulation.runSeed(world);
-          } else if (scenario == Scenario.ROLLBACK) {
-            new RollbackSimulation(world).runPhases();
-          } else if (scenario == Scenario.CONSUMER) {
-            new ConsumerSimulation(world).runPhases();
-          } else if (scenario == Scenario.CONSUMER_BARRIERS) {
-            world.enableOrderBarriers(/* hasKeyedSinks= */ false);
-            new ConsumerSimulation(world).runPhases();
-          } else {
-            new Simulation(world, scenario, seed).runPhases();
+          switch (scenario) {
+            case RAFT -> RaftSimulation.runSeed(world);
+            case ROLLBACK -> new RollbackSimulation(world).runPhases();
+            case CONSUMER -> new ConsumerSimulation(world).runPhases();
+            case CONSUMER_BARRIERS -> {
+              world.enableOrderBarriers(/* hasKeyedSinks= */ false);
+              new ConsumerSimulation(world).runPhases();
+            }
+            default -> new Simulation(world, scenario, seed).runPhases();
           }
         });
   }
@@ -231,6 +231,10 @@ final class Simulation {
       if (blobNodeFaults != null) {
         offering = false;
         blobNodeFaults.runScenario();
+      } else if (hasRewindRaces) {
+        new RewindRaces(world, admin).injectFaults();
+        offering = false;
+        world.getJobs().forEach(job -> job.getSource().offerRows(1));
       } else if (diskPressure == null) {
         injectFaults();
       } else {

@@ -461,6 +461,16 @@ public abstract class SqlSinkContract extends SinkContract {
   }
 
   @ParameterizedTest
+  @CsvSource({"upsert", "increment"})
+  void reportsItsSequenceSumIfTheResultDependsOnTheOrder(String mode) throws Exception {
+    SinkDriver driver = openDriver(createSchema("id int64", "hits int64"), Map.of("mode", mode));
+
+    driver.addRow(0, 1, 1).addRow(1, 2, 1).commitRows();
+
+    assertThat(driver.getConnection().readSequenceSum()).hasValue(2);
+  }
+
+  @ParameterizedTest
   @CsvSource({"upsert,1", "upsert,7", "upsert,200", "increment,1", "increment,7", "increment,200"})
   void matchesModelWithAnyBatchBoundaries(String mode, int batchRowCount) throws Exception {
     SinkDriver driver = openDriver(ACCOUNT_SCHEMA, Map.of("mode", mode));

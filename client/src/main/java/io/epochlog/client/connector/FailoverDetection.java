@@ -65,8 +65,8 @@ public interface FailoverDetection {
   /**
    * Returns the sum of the next sequences that the store holds for this sink, in the vnodes of all
    * claims. Called after the claim, and before commits that closely follow an order barrier. A sink
-   * that needs key order should implement it: after a restore, it keeps this reader from writing a
-   * key whose earlier rows another reader has lost.
+   * whose result depends on key order should implement it: after a restore, it keeps this reader
+   * from writing a key whose earlier rows another reader has lost.
    */
   default OptionalLong readSequenceSum() throws SinkException {
     return OptionalLong.empty();

@@ -141,16 +141,18 @@ public final class BlobService {
 
   /**
    * Returns whether an open blob of {@code log} lacks a replica or has one on an unusable node, and
-   * its writer could continue in another blob.
+   * its writer could continue in another blob, or whether one is among {@link
+   * #listBlockedOpenBlobs}.
    */
   public boolean hasDegradedOpenBlob(LogState log) {
-    return nodes.canPlaceBlobs()
-        && term.getState().getBlobs().listOpenBlobs(log).stream()
-            .anyMatch(
-                blob ->
-                    degraded.lacksReplica(blob.getBlobId())
-                        || !Collections.disjoint(
-                            blob.getNodeIdsList(), nodes.getUnusableNodeIds()));
+    if (!nodes.canPlaceBlobs()) {
+      return !listBlockedOpenBlobs(log).isEmpty();
+    }
+    return term.getState().getBlobs().listOpenBlobs(log).stream()
+        .anyMatch(
+            blob ->
+                degraded.lacksReplica(blob.getBlobId())
+                    || !Collections.disjoint(blob.getNodeIdsList(), nodes.getUnusableNodeIds()));
   }
 
   /**
@@ -166,6 +168,20 @@ public final class BlobService {
                 degraded.lacksReplica(blob.getBlobId())
                     && Collections.disjoint(blob.getNodeIdsList(), nodes.getUnusableNodeIds()))
         .map(BlobRecord::getBlobId)
+        .toList();
+  }
+
+  /**
+   * Returns the open blobs of {@code log} whose last replica a second node could copy, while no
+   * blob can be placed. A writer with pending rows cannot close them, and only closed blobs are
+   * copied.
+   */
+  public List<BlobRecord> listBlockedOpenBlobs(LogState log) {
+    if (nodes.canPlaceBlobs() || nodes.getTargets().nodes().size() < 2) {
+      return List.of();
+    }
+    return term.getState().getBlobs().listOpenBlobs(log).stream()
+        .filter(blob -> degraded.hasOneReplica(blob.getBlobId()))
         .toList();
   }
 

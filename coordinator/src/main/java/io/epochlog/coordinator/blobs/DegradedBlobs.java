@@ -120,6 +120,10 @@ final class DegradedBlobs {
     return defects.getOrDefault(blobId, Defect.REDUCED_SPREAD).lacksReplica();
   }
 
+  boolean hasOneReplica(long blobId) {
+    return defects.get(blobId) == Defect.ONE_REPLICA;
+  }
+
   int countBlobs(Defect defect) {
     return blobIds.get(defect).size();
   }

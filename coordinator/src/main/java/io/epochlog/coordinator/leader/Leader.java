@@ -286,7 +286,7 @@ public final class Leader {
               });
       case OPEN_WRITER ->
           getExternalWriters(request.getOpenWriter().getLogId())
-              .openWriter(request.getOpenWriter(), cluster.getBlobs())
+              .openWriter(request.getOpenWriter())
               .thenApply(response::setOpenWriter);
       case STAGE_CUT ->
           getExternalWriters(request.getStageCut().getPhase().getLogId())

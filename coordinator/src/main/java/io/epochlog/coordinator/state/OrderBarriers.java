@@ -60,7 +60,7 @@ public final class OrderBarriers {
   public static long computeMinSequenceSum(LogState log, SinkState sink) {
     List<Long> barriers = log.getSpec().getOrderBarrierEpochsList();
     if (barriers.isEmpty()
-        || !waitsAtBarriers(sink.getSpec())
+        || !dependsOnKeyOrder(sink.getSpec())
         || sink.getSpec().getShardCount() > 1) {
       return 0;
     }
@@ -201,10 +201,12 @@ public final class OrderBarriers {
    * then stalls all.
    */
   private static boolean followsMovedKeys(SinkSpec sink) {
-    return sink.getShardCount() <= 1
-        || waitsAtBarriers(sink)
-        || keepsLatestValues(sink)
-        || mayApplyOutdatedDelete(sink);
+    return sink.getShardCount() <= 1 || dependsOnKeyOrder(sink);
+  }
+
+  private static boolean dependsOnKeyOrder(SinkSpec sink) {
+    return waitsAtBarriers(sink)
+        || (!sink.getCoordinated() && (keepsLatestValues(sink) || mayApplyOutdatedDelete(sink)));
   }
 
   /** A consumer's reader of all vnodes gets the epochs in order, even if it commits none. */
@@ -213,7 +215,7 @@ public final class OrderBarriers {
   }
 
   /** A sink that was stored without its requirements may require key order. */
-  private static boolean waitsAtBarriers(SinkSpec sink) {
+  public static boolean waitsAtBarriers(SinkSpec sink) {
     return !sink.getCoordinated()
         && (sink.getInputRequirementsCount() == 0 || KeyOrderChecks.requiresKeyOrder(sink));
   }

@@ -96,7 +96,7 @@ public final class WriterController {
                     .getWriterTimeout(term.getActorCounts().writerCount()),
             new PollDriver());
     reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
-    failureDetector = new WriterFailureDetector(term, log, workers, blobs.getNodes());
+    failureDetector = new WriterFailureDetector(term, log, workers, blobs);
     if (group.canAdoptWriters()) {
       WriterGeneration adopted = WriterGeneration.adoptGeneration(term, log);
       changeState(new WriterState.Running(adopted));

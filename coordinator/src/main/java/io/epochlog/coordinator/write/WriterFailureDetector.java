@@ -1,6 +1,7 @@
 package io.epochlog.coordinator.write;
 
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.health.ConnectorUse;
 import io.epochlog.coordinator.health.WriterMonitor;
 import io.epochlog.coordinator.health.WriterSample;
@@ -22,6 +23,7 @@ final class WriterFailureDetector {
   private final Term term;
   private final LogState log;
   private final WorkerRegistry workers;
+  private final BlobService blobs;
   private final BlobNodeRegistry blobNodes;
   private final WriterMonitor monitor;
   private final Map<String, String> sourceErrors = new HashMap<>();
@@ -29,12 +31,12 @@ final class WriterFailureDetector {
   private long generationNumber;
   private long phaseStartNanos;
 
-  WriterFailureDetector(
-      Term term, LogState log, WorkerRegistry workers, BlobNodeRegistry blobNodes) {
+  WriterFailureDetector(Term term, LogState log, WorkerRegistry workers, BlobService blobs) {
     this.term = term;
     this.log = log;
     this.workers = workers;
-    this.blobNodes = blobNodes;
+    this.blobs = blobs;
+    blobNodes = blobs.getNodes();
     monitor =
         new WriterMonitor(
             term.getHealth(), log.getId().toString(), term.getOptions().phaseTimeout());
@@ -93,6 +95,7 @@ final class WriterFailureDetector {
                     .findSilentWriter()
                     .map(nodeId -> "the writer on " + nodeId + " stopped polling"))
         .or(() -> detectFullDisks(current))
+        .or(() -> detectBlockedRepair(current))
         .or(
             () ->
                 monitor.checkDeadline(
@@ -110,6 +113,13 @@ final class WriterFailureDetector {
             && blobNodes.areDisksFull()
             && !term.getState().getBlobs().listOpenBlobs(log).isEmpty()
         ? Optional.of("the disks of the blob nodes are full")
+        : Optional.empty();
+  }
+
+  private Optional<String> detectBlockedRepair(WriterGeneration current) {
+    return current.hasPhaseLasted(term.getOptions().blobNodeTimeout())
+            && !blobs.listBlockedOpenBlobs(log).isEmpty()
+        ? Optional.of("an open blob has one replica left, and is closed for its repair")
         : Optional.empty();
   }
 

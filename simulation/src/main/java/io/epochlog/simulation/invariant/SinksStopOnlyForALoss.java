@@ -1,12 +1,17 @@
 package io.epochlog.simulation.invariant;
 
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
+import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.CommandIdentity;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.PollCommitTaskRequest;
 import io.epochlog.rpc.proto.Request;
@@ -17,10 +22,12 @@ import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.IntStream;
+import java.util.Set;
 
 /**
  * A sink is stopped for a {@code sink rewind} only while its store contradicts the log, and not
@@ -28,16 +35,29 @@ import java.util.stream.IntStream;
  * NoInternalErrors} accepts of a restored sink.
  */
 public final class SinksStopOnlyForALoss extends Invariant {
-  /** A rewind with the flags that the sink's first {@code lossCount} losses need. */
-  private record SufficientRewind(int lossCount, long lastEarlierGeneration) {}
+  /**
+   * A rewind with the flags that the sink's first {@code lossCount} losses need.
+   *
+   * @param followedVnodes those whose claim has used up the flags of {@code request}
+   * @param uncoveredVnodes those that a later standby has left in need of another rewind
+   */
+  private record SufficientRewind(
+      RewindSinkRequest request,
+      int lossCount,
+      long lastEarlierGeneration,
+      BitSet followedVnodes,
+      BitSet uncoveredVnodes) {}
 
+  private record TaskKey(String sinkId, long generation, int firstVnode) {}
+
+  private final Map<TaskKey, Integer> endVnodesByTask = new HashMap<>();
   private final Map<String, SufficientRewind> rewindsBySinkId = new HashMap<>();
   private final Map<String, Long> rewindNumbersBySinkId = new HashMap<>();
 
   /** For each coordinated sink with a contradiction, the generation of the read that found it. */
   private final Map<String, Long> stopGenerationsBySinkId = new HashMap<>();
 
-  private boolean failoverNeedsRewind;
+  private final Set<CommandIdentity> rewindIdentities = new HashSet<>();
 
   /** Creates the invariant. */
   public SinksStopOnlyForALoss(World world) {
@@ -46,13 +66,25 @@ public final class SinksStopOnlyForALoss extends Invariant {
 
   @Override
   public void observeBeforeCommand(Command command) {
-    failoverNeedsRewind = revealsUncoveredStandby(command.getRecordClaim());
+    RecordClaim claim = command.getRecordClaim();
+    SinkState state = world.findSink(claim.getLogId(), claim.getSinkId());
+    SufficientRewind rewind = rewindsBySinkId.get(claim.getSinkId());
+    if (state != null
+        && rewind != null
+        && state
+            .getReaders()
+            .isOwner(claim.getGeneration(), VnodeRanges.fromMessage(claim.getVnodes()))) {
+      recordClaim(claim, state, rewind);
+    }
   }
 
   @Override
   public void observeAppliedCommand(Command command) {
-    if (failoverNeedsRewind) {
-      rewindsBySinkId.remove(command.getRecordClaim().getSinkId());
+    StartGeneration start = command.getStartGeneration();
+    for (ActorGroup group : start.getPlan().getGroupsList()) {
+      VnodeRange vnodes = PhasePlan.getGroupRange(group);
+      endVnodesByTask.put(
+          new TaskKey(start.getSinkId(), start.getGeneration(), vnodes.start()), vnodes.end());
     }
     if (command.getRecordClaim().getClaim().hasTableRowCount()) {
       recordTableRead(command.getRecordClaim());
@@ -64,7 +96,7 @@ public final class SinksStopOnlyForALoss extends Invariant {
     LogState log = world.getMetadata().getJob(rewind.getJobName());
     for (SinkState state : log.getSinks()) {
       if (state.getSpec().getName().equals(rewind.getSinkName())) {
-        recordRewind(log, state, rewind);
+        recordRewind(log, state, rewind, rewindIdentities.add(command.getIdentity()));
       }
     }
   }
@@ -81,34 +113,46 @@ public final class SinksStopOnlyForALoss extends Invariant {
           sinkTask.getLogId(),
           sinkTask.getSinkId(),
           sinkTask.getGeneration(),
+          sinkTask.getFirstVnode(),
           response.getReportSinkTasks().getSinkTasks(index).getClaimVerdict().getStopReason());
     }
     for (JobStatus job : response.getGetStatus().getJobsList()) {
       for (SinkStatus sink : job.getSinksList()) {
         // A coordinated sink's verdict goes to no sink task.
         if (world.getJob(job.getLogId()).getSink(sink.getSinkId()).isCoordinated()) {
-          checkStop(job.getLogId(), sink.getSinkId(), sink.getGeneration(), sink.getLastError());
+          checkStop(job.getLogId(), sink.getSinkId(), sink.getGeneration(), 0, sink.getLastError());
         }
       }
     }
   }
 
-  /** Returns whether {@code claim} is the first on a standby that the last rewind cannot cover. */
-  private boolean revealsUncoveredStandby(RecordClaim claim) {
-    SinkState state = world.findSink(claim.getLogId(), claim.getSinkId());
-    if (state == null) {
-      return false;
-    }
+  /** Notes the vnodes that follow {@code rewind}, or that it cannot cover on a new standby. */
+  private void recordClaim(RecordClaim claim, SinkState state, SufficientRewind rewind) {
     SimulatedSink sink = world.getJob(claim.getLogId()).getSink(claim.getSinkId());
-    long recordedTimeline =
-        state.getClaims().getStore(VnodeRanges.fromMessage(claim.getVnodes())).getTimeline();
-    return recordedTimeline > 0
-        && claim.getClaim().getStore().getTimeline() > recordedTimeline
-        && IntStream.range(0, sink.getJob().getVnodeCount())
-            .anyMatch(
-                vnode ->
-                    hasUnacceptedGap(sink, state, vnode)
-                        || lacksProgressAfterContradiction(sink, state, vnode));
+    VnodeRange vnodes = VnodeRanges.fromMessage(claim.getVnodes());
+    long recordedTimeline = state.getClaims().getStore(vnodes).getTimeline();
+    if (recordedTimeline == 0 || claim.getClaim().getStore().getTimeline() <= recordedTimeline) {
+      if (!claim.getClaim().getProgressMissing()) {
+        rewind.followedVnodes().set(vnodes.start(), vnodes.end());
+      }
+      return;
+    }
+    for (int vnode = 0; vnode < sink.getJob().getVnodeCount(); vnode++) {
+      boolean hasFollowed = rewind.followedVnodes().get(vnode);
+      if (((hasFollowed || !rewind.request().getAcceptGap())
+              && hasUnacceptedGap(sink, state, vnode))
+          || ((hasFollowed || !rewind.request().getTrustTarget())
+              && lacksProgressAfterContradiction(sink, state, vnode))) {
+        rewind.uncoveredVnodes().set(vnode);
+      }
+    }
+  }
+
+  private boolean hasUncoveredVnode(
+      SufficientRewind rewind, String sinkId, long generation, int firstVnode) {
+    int vnode = rewind.uncoveredVnodes().nextSetBit(firstVnode);
+    return vnode >= 0
+        && vnode < endVnodesByTask.getOrDefault(new TaskKey(sinkId, generation, firstVnode), 0);
   }
 
   /** A restore may have dropped the progress and left the rows, so only --trust-target is safe. */
@@ -146,10 +190,16 @@ public final class SinksStopOnlyForALoss extends Invariant {
     return state != null && poll.getProgress().getRowCount() >= state.getCommittedRowCount();
   }
 
-  private void recordRewind(LogState log, SinkState state, RewindSinkRequest rewind) {
+  private void recordRewind(
+      LogState log, SinkState state, RewindSinkRequest rewind, boolean isFirstCopy) {
     String sinkId = state.getId().toString();
     if (rewind.getRewindNumber() <= rewindNumbersBySinkId.getOrDefault(sinkId, 0L)) {
       // The request may precede a restore that its sender has not seen, so it must have no effect.
+      require(
+          !isFirstCopy || !world.getMetadata().getFeatureLevel().isAtLeast(FeatureLevel.V0_4),
+          "rewind %d of %s was overtaken, and has succeeded without an effect",
+          rewind.getRewindNumber(),
+          rewind.getSinkName());
       return;
     }
     rewindNumbersBySinkId.put(sinkId, rewind.getRewindNumber());
@@ -165,13 +215,18 @@ public final class SinksStopOnlyForALoss extends Invariant {
       rewindsBySinkId.put(
           sinkId,
           new SufficientRewind(
-              replicas.getLossCount(), state.getReaders().getGeneration().value()));
+              appliesFlags ? rewind : RewindSinkRequest.getDefaultInstance(),
+              replicas.getLossCount(),
+              state.getReaders().getGeneration().value(),
+              new BitSet(),
+              new BitSet()));
     } else {
       rewindsBySinkId.remove(sinkId);
     }
   }
 
-  private void checkStop(String logId, String sinkId, long generation, String reason) {
+  private void checkStop(
+      String logId, String sinkId, long generation, int firstVnode, String reason) {
     SinkState state = world.findSink(logId, sinkId);
     if (!reason.contains("sink rewind") || state == null) {
       return;
@@ -189,7 +244,8 @@ public final class SinksStopOnlyForALoss extends Invariant {
     require(
         rewind == null
             || rewind.lossCount() < replicas.getLossCount()
-            || generation <= rewind.lastEarlierGeneration(),
+            || generation <= rewind.lastEarlierGeneration()
+            || hasUncoveredVnode(rewind, sinkId, generation, firstVnode),
         "nothing was lost since the last rewind: %s",
         reason);
   }

@@ -18,8 +18,16 @@ import org.jspecify.annotations.Nullable;
  * the retention if its first commit was less than a retention before the last successful call.
  */
 public final class StoreReplicas {
-  /** The data as it was until the change at {@code changeNanos}. */
-  private record Backup(SimulatedStore store, long changeNanos) {}
+  /**
+   * The data as it was until the change at {@code changeNanos}.
+   *
+   * @param firstCommitNanos is earlier if that change has undone a restore that nobody had noticed
+   */
+  private record Backup(SimulatedStore store, long changeNanos, long firstCommitNanos) {
+    Backup(SimulatedStore store, long changeNanos) {
+      this(store, changeNanos, changeNanos);
+    }
+  }
 
   private final World world;
   private final SimulatedSink sink;
@@ -27,6 +35,7 @@ public final class StoreReplicas {
   private SimulatedStore primary = new SimulatedStore();
   private @Nullable SimulatedStore formerPrimary;
   private @Nullable Backup partialRestore;
+  private @Nullable Backup lastRestoredBackup;
   private long formerPrimaryDeadlineNanos;
   private long lastCallNanos;
   private int lastTableId;
@@ -98,7 +107,10 @@ public final class StoreReplicas {
 
   /** Promotes a standby that lacks the last commits. The former primary goes on answering. */
   public void promoteStandby() {
-    Optional<Backup> standby = drawBackup(this::isWithinRetention);
+    promoteStandby(drawBackup(this::isWithinRetention));
+  }
+
+  private void promoteStandby(Optional<Backup> standby) {
     if (standby.isEmpty() || sink.isCoordinated()) {
       return;
     }
@@ -112,6 +124,18 @@ public final class StoreReplicas {
     if (mayHaveGap && state != null && lacksReleasedRows(state)) {
       recordLoss();
     }
+  }
+
+  /** Like {@link #promoteStandby()}, for a standby from before the sink's first claim. */
+  public void promoteEmptyStandby() {
+    promoteStandby(
+        drawBackup(backup -> backup.store.progressByVnode.isEmpty() && isWithinRetention(backup)));
+  }
+
+  /** Like {@link #promoteStandby()}, for a standby that lacks nothing. */
+  public void promoteCurrentStandby() {
+    backups.add(new Backup(primary.copyStore(), world.getCluster().getNanoTime()));
+    promoteStandby(Optional.of(backups.getLast()));
   }
 
   /** Shuts the former primary down. */
@@ -128,7 +152,8 @@ public final class StoreReplicas {
   private void restoreBackup(Backup backup) {
     wasRestored = true;
     recordLoss();
-    mayHaveGap |= !isWithinRetention(backup);
+    mayHaveGap |= lastCallNanos - backup.firstCommitNanos >= getRetentionNanos();
+    lastRestoredBackup = backup;
     restoreData(backup);
     formerPrimary = null;
   }
@@ -270,8 +295,22 @@ public final class StoreReplicas {
       if (state != null && claim.generation().value() <= lossGeneration && contradictsLog(state)) {
         contradictedGeneration = state.getReaders().getGeneration().value();
       }
-      backups.add(new Backup(primary.copyStore(), world.getCluster().getNanoTime()));
+      long nowNanos = world.getCluster().getNanoTime();
+      backups.add(
+          new Backup(
+              primary.copyStore(),
+              nowNanos,
+              lastRestoredBackup != null && state != null && isLossUnnoticed(state)
+                  ? lastRestoredBackup.firstCommitNanos
+                  : nowNanos));
     }
+  }
+
+  /** A table is not read before each commit, so a late one can put the lost rows back unseen. */
+  private boolean isLossUnnoticed(SinkState state) {
+    return sink.isCoordinated()
+        && contradictsLog(state)
+        && !state.getClaims().hasContradiction(sink.getJob().getLog().getAllVnodes());
   }
 
   private void recordLoss() {

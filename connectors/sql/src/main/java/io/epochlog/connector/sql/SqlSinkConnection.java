@@ -213,7 +213,7 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public OptionalLong readSequenceSum() throws SinkException {
     try {
-      return progress == null || !options.keepsLastRow()
+      return progress == null || options.mode() == WriteMode.APPEND
           ? OptionalLong.empty()
           : OptionalLong.of(progress.readSequenceSum());
     } catch (SQLException e) {

@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
@@ -30,6 +31,7 @@ public final class ClaimReview {
   private final SinkClaims claims;
   private final VnodeRange vnodes;
   private final ClaimReport claim;
+  private final FeatureLevel level;
   private final StoreIdentityMessage recorded;
   private final StoreIdentityMessage found;
   private final RewindSinkRequest rewind;
@@ -37,6 +39,12 @@ public final class ClaimReview {
 
   /** Reviews {@code claim} against the current state, which it does not change. */
   public ClaimReview(LogState log, SinkState sink, VnodeRange vnodes, ClaimReport claim) {
+    this(log, sink, vnodes, claim, FeatureLevel.LATEST);
+  }
+
+  /** Reviews a replicated claim by the rules that every member of {@code level} knows. */
+  ClaimReview(
+      LogState log, SinkState sink, VnodeRange vnodes, ClaimReport claim, FeatureLevel level) {
     require(
         claim.getNextSequencesCount() == 0 || claim.getNextSequencesCount() == vnodes.getSize(),
         ErrorCode.INVALID_ARGUMENT,
@@ -47,6 +55,7 @@ public final class ClaimReview {
     this.sink = sink;
     this.vnodes = vnodes;
     this.claim = claim;
+    this.level = level;
     claims = sink.getClaims();
     recorded = claims.getStore(vnodes);
     found = claim.getStore();
@@ -175,6 +184,7 @@ public final class ClaimReview {
   /** A rewind or a failover starts new sink tasks, and their polls end at the barrier instead. */
   private boolean mayOvertakeLostRows() {
     return claim.hasSequenceSum()
+        && (level.isAtLeast(FeatureLevel.V0_5) || OrderBarriers.waitsAtBarriers(sink.getSpec()))
         && claim.getSequenceSum() < OrderBarriers.computeMinSequenceSum(log, sink)
         && IntStream.range(vnodes.start(), vnodes.end())
             .noneMatch(vnode -> claims.isRewindRequested(vnode) || claims.hasFailedOver(vnode));

@@ -328,7 +328,7 @@ public final class SinkState {
   public void recordClaim(RecordClaim command, LogState log, FeatureLevel level) {
     VnodeRange vnodes = VnodeRanges.fromMessage(command.getVnodes());
     readers.requireOwner(command.getGeneration(), vnodes);
-    ClaimReview review = new ClaimReview(log, this, vnodes, command.getClaim());
+    ClaimReview review = new ClaimReview(log, this, vnodes, command.getClaim(), level);
     if (level.isAtLeast(FeatureLevel.V0_4) && review.restartsRetention()) {
       retention.restartRetention(command.getRetentionTimeMs());
     }

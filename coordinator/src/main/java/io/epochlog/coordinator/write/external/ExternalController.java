@@ -74,6 +74,7 @@ public final class ExternalController {
 
   private final Term term;
   private final LogState log;
+  private final BlobService blobs;
   private final BlobNodeRegistry blobNodes;
 
   private final Runnable onCheckpoint;
@@ -88,6 +89,7 @@ public final class ExternalController {
   public ExternalController(Term term, LogState log, BlobService blobs, Runnable onCheckpoint) {
     this.term = term;
     this.log = log;
+    this.blobs = blobs;
     blobNodes = blobs.getNodes();
 
     this.onCheckpoint = onCheckpoint;
@@ -121,6 +123,8 @@ public final class ExternalController {
         closeSession(open, "after %d s without a poll".formatted(timeout.toSeconds()));
       } else if (isDeadlocked && term.hasElapsed(open.lastUploadingActiveNanos, timeout)) {
         closeSession(open, "to free its blobs, because the disks of the blob nodes are full");
+      } else if (blocksRepair(open)) {
+        closeSession(open, "for the repair of its blob, which has one replica left");
       }
     }
   }
@@ -132,6 +136,13 @@ public final class ExternalController {
     return !open.session.getLastPoll().getError().isEmpty()
         && blobNodes.areDisksFull()
         && term.getState().getBlobs().listOpenBlobs(log).stream()
+            .anyMatch(blob -> blob.getGeneration() == open.attempt.getNumber());
+  }
+
+  /** A writer without pending rows closes its blob by itself. */
+  private boolean blocksRepair(OpenAttempt open) {
+    return !open.session.getLastPoll().getError().isEmpty()
+        && blobs.listBlockedOpenBlobs(log).stream()
             .anyMatch(blob -> blob.getGeneration() == open.attempt.getNumber());
   }
 
@@ -151,8 +162,7 @@ public final class ExternalController {
   }
 
   /** Starts an attempt. The same entry records its first blob, which saves the writer a commit. */
-  public CompletableFuture<OpenWriterResponse> openWriter(
-      OpenWriterRequest request, BlobService blobs) {
+  public CompletableFuture<OpenWriterResponse> openWriter(OpenWriterRequest request) {
 
     owners.acquireLease(request);
     List<ReplicaSet> replicaSets =
@@ -268,6 +278,12 @@ public final class ExternalController {
   private OpenAttempt getOpenAttempt(WriterId writer) {
     Generation lastAttempt = log.getWriters().getGeneration();
     if (writer.getGeneration() > lastAttempt.value()) {
+      // A majority confirms this leader before the refusal is sent.
+      require(
+          term.getState().getBlobs().getHistoryId() == 0,
+          ErrorCode.FENCED,
+          "attempt %d was opened in checkpoints that the coordinators have lost; open a new writer",
+          writer.getGeneration());
       throw Term.createStaleCallerError(writer.getGeneration(), lastAttempt);
     }
     Attempt attempt = log.getAttempts().getOpenAttempt(writer.getGeneration());
