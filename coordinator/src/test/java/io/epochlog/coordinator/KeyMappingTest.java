@@ -62,6 +62,24 @@ class KeyMappingTest extends ExternalRunFixture {
   }
 
   @Test
+  void restartsAnIncrementSinkAtTheFirstUnprovenEpoch() {
+    coordinator =
+        new ScriptedCoordinator(
+            job -> job.clearSource(),
+            sink -> {
+              sink.getConnectorBuilder().addOptionsBuilder().setKey("mode").addValues("increment");
+              return sink;
+            });
+    last = fetchStart(FIRST_RUN);
+    commitEpoch(HASHED);
+    long generation = getReaderGeneration();
+
+    commitEpoch(UNPROVEN);
+
+    assertThat(getReaderGeneration()).isGreaterThan(generation);
+  }
+
+  @Test
   void shardedSinkRefusesAnUnprovenMappingBeforeItIsStored() {
     submitJob(2);
 

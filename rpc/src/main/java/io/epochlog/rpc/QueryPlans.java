@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -91,6 +92,25 @@ public final class QueryPlans {
     int firstAddedIndex =
         sink.hasQuery() ? sink.getQuery().getFirstAddedColumn() : job.getInitialColumnCount();
     return firstAddedIndex == 0 ? 0 : job.getSchema().getColumnsCount() - firstAddedIndex;
+  }
+
+  /**
+   * Returns the output indexes of a query's columns whose value is from a later column of the log.
+   */
+  public static BitSet findAddedValues(JobSpec job, ConnectorSpec sink) {
+    BitSet indexes = new BitSet();
+    if (sink.hasQuery() && job.getInitialColumnCount() > 0) {
+      List<QueryColumn> columns =
+          listColumns(sink.getQuery(), Schemas.fromMessage(job.getSchema()));
+      for (int index = 0; index < columns.size(); index++) {
+        QueryExpression value = columns.get(index).getValue();
+        while (value.getOperandsCount() > 0) {
+          value = value.getOperands(0);
+        }
+        indexes.set(index, value.getColumnIndex() >= job.getInitialColumnCount());
+      }
+    }
+    return indexes;
   }
 
   /**

@@ -105,6 +105,16 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
       record.getSpecBuilder().setEncryption(encryption);
     }
 
+    /** Makes the later columns those of {@code job add-column}. */
+    public void setInitialColumnCount(int columnCount) {
+      record.getSpecBuilder().setInitialColumnCount(columnCount);
+    }
+
+    /** Records that the job's writers may have given a key two vnodes. */
+    public void markKeyMappingUnproven() {
+      record.getSpecBuilder().setHasUnprovenKeyMapping(true);
+    }
+
     /** Adds input, as {@code job update} does. */
     public void addSplit(String splitId) {
       VnodeRange vnodes =

@@ -18,11 +18,13 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +102,33 @@ public abstract class SqlGroupingContract {
             .contains("two splits");
       }
     }
+  }
+
+  /** Makes {@link #openConnection} reach a database that is not UTF-8, and returns its options. */
+  protected abstract ConnectorOptions createDatabaseInOtherEncoding() throws SQLException;
+
+  @ParameterizedTest
+  @CsvSource({"MAX,true,€", "MAX,false,€", "MIN,true,é", "MIN,false,é"})
+  void ordersStringsByCodePointInAnyEncoding(
+      Aggregate aggregate, boolean isOneTransaction, String expected) throws Exception {
+    ConnectorOptions options =
+        createDatabaseInOtherEncoding()
+            .withOption("table", "events")
+            .withOption("buffer_size", "1MiB")
+            .withQuery(createOptions(/* isKeyNullable= */ false, aggregate).toSpec().getQuery());
+    try (SinkDriver driver =
+        createDriver(options, new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(0, 1)))) {
+      driver.claimVnodes();
+      for (String note : Arrays.asList(null, "é", "€", null)) {
+        driver.addRow(0, "a", null, note);
+        if (!isOneTransaction) {
+          driver.commitRows();
+        }
+      }
+      driver.addRow(0, "a", 0.5, null).commitRows();
+    }
+
+    assertThat(readGroup()).isEqualTo("0.5 " + expected);
   }
 
   private interface JobWriter {

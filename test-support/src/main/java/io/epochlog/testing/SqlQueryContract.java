@@ -104,6 +104,42 @@ public abstract class SqlQueryContract extends SqlGroupingContract {
     }
   }
 
+  @Test
+  void makesNoDeadLetterOfANullInAColumnThatWasAddedBeforeTheQuery() throws Exception {
+    executeSql("CREATE TABLE events (id text, name text NOT NULL, version bigint NOT NULL)");
+    job.setInitialColumnCount(3);
+    job.addSink(
+        getConnectionOptions()
+            .withOption("table", "events")
+            .withOption("dead_letter_table", "rejects")
+            .withQuery(createPlan("id", "name", "version").build()));
+
+    commitRows(driver -> driver.addRow(0, "a", "invalid", null));
+    SinkContract.assertFailure(
+            SinkException.Kind.REJECTED, () -> commitRows(driver -> driver.addRow(0, "b", null, 1)))
+        .contains("remove NOT NULL");
+
+    assertThat(queryColumn("SELECT _seq FROM rejects")).containsExactly("0");
+  }
+
+  @Test
+  void keepsTheTextOfTheLatestEpochIfWritersMayShareAKey() throws Exception {
+    job.markKeyMappingUnproven();
+    job.addSink(
+        getConnectionOptions().withOption("table", "events").withOption("mode", "increment"));
+
+    commitRows(driver -> driver.setEpoch(7).addRow(0, "a", 1, 0, null));
+    commitRows(driver -> driver.setEpoch(6).addRow(1, "a", 1, 0, "latest"));
+    commitRows(driver -> driver.setEpoch(5).addRow(2, "a", 1, 0, "stale"));
+
+    assertThat(queryColumn("SELECT version || ' ' || name FROM events"))
+        .containsExactly("3 latest");
+    try (SinkDriver driver = job.createDriver(0)) {
+      driver.claimVnodes();
+      assertThat(driver.getConnection().requiresEveryRow()).isTrue();
+    }
+  }
+
   private ConnectorOptions createUpsertOptions() {
     return getConnectionOptions().withOption("table", "events").withOption("mode", "upsert");
   }

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.plan;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +32,9 @@ public final class ConnectionLimit {
 
   private final ConnectionShares shares;
   private final String sinkId;
-  private final Map<Integer, Quota> quotasByShard = new TreeMap<>();
+
+  /** The tightest quota of each shard is first. */
+  private final Map<Integer, List<Quota>> quotasByShard = new TreeMap<>();
 
   // The counts are for each shard.
   private int demandCount = Integer.MAX_VALUE;
@@ -53,7 +56,11 @@ public final class ConnectionLimit {
   /** Records the quota in the report of a sink task of the shard {@code shardIndex}. */
   public void recordQuota(int shardIndex, ReportSinkTaskRequest report) {
     if (report.getConnectionQuota() > 0) {
-      quotasByShard.put(shardIndex, new Quota(report.getQuotaId(), report.getConnectionQuota()));
+      List<Quota> quotas = new ArrayList<>();
+      quotas.add(new Quota(report.getQuotaId(), report.getConnectionQuota()));
+      new TreeMap<>(report.getWiderQuotasMap())
+          .forEach((id, count) -> quotas.add(new Quota(id, count)));
+      quotasByShard.put(shardIndex, quotas);
     }
   }
 
@@ -79,16 +86,11 @@ public final class ConnectionLimit {
         updateDemand(Math.min(fullCount, countNeeded(loads, shardCount)), fullCount, nowNanos);
     share = Double.POSITIVE_INFINITY;
     quotasByShard.forEach(
-        (shardIndex, quota) ->
+        (shardIndex, quotas) ->
             share =
                 Math.min(
                     share,
-                    shares.renewDemand(
-                        quota.id(),
-                        quota.connectionCount(),
-                        sinkId + "/" + shardIndex,
-                        Math.min(demandCount, fullCount),
-                        nowNanos)));
+                    renewDemands(shardIndex, quotas, Math.min(demandCount, fullCount), nowNanos)));
     maxCount = Math.clamp((long) share, 1, demandCount);
     // A quota leaves spare connections, so a small excess restarts no sink task.
     if (4L * plannedCount <= 5L * maxCount) {
@@ -96,6 +98,25 @@ public final class ConnectionLimit {
     }
     return nowNanos - lastFitNanos >= REPLAN_DELAY_NANOS
         || (hasNewDemand && plannedCount != Math.min(maxCount, fullCount));
+  }
+
+  /** Returns the least share of a shard. It demands of no quota what a tighter one denies it. */
+  private double renewDemands(
+      int shardIndex, List<Quota> quotas, int connectionCount, long nowNanos) {
+    double leastShare = Double.POSITIVE_INFINITY;
+    for (Quota quota : quotas) {
+      int demand = (int) Math.min(connectionCount, Math.ceil(leastShare));
+      leastShare =
+          Math.min(
+              leastShare,
+              shares.renewDemand(
+                  quota.id(),
+                  quota.connectionCount(),
+                  sinkId + "/" + shardIndex,
+                  demand,
+                  nowNanos));
+    }
+    return leastShare;
   }
 
   /** Returns the part of the time for which a sink task may be connected. */

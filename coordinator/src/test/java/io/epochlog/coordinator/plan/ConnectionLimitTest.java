@@ -32,6 +32,27 @@ final class ConnectionLimitTest {
   }
 
   @Test
+  void dividesTheQuotaOfAServerAmongRolesWithTheirOwnQuotas() {
+    PlannedSink unlimited = addSink("server", 24, FULL_COUNT);
+    for (int index = 0; index < 5; index++) {
+      addSink("", 0, FULL_COUNT)
+          .limit
+          .recordQuota(
+              0,
+              ReportSinkTaskRequest.newBuilder()
+                  .setQuotaId("server/role/" + index)
+                  .setConnectionQuota(index == 0 ? 1 : 18)
+                  .putWiderQuotas("server", 24)
+                  .build());
+    }
+
+    advanceSeconds(5);
+
+    assertThat(unlimited.taskCount).isEqualTo(4);
+    assertThat(sinks).extracting(sink -> sink.taskCount).containsExactly(4, 1, 4, 4, 4, 4);
+  }
+
+  @Test
   void followsTheLoadWithoutReplanningWhileItIsSteady() {
     PlannedSink sink = addSink("first", 58, 0.5);
     advanceSeconds(300);

@@ -99,10 +99,11 @@ record ConditionPlanner(ValuePlanner values) {
     QueryExpression value = planComparableValue(first);
     ColumnType type = values.getType(value);
     if (secondLiteral.isPresent()) {
-      return secondLiteral.get().isNull()
+      Literal literal =
+          values.lacksTimeZone(first) ? secondLiteral.get().withoutTimeZone() : secondLiteral.get();
+      return literal.isNull()
           ? UNKNOWN
-          : createCall(
-              operator, List.of(value, convertLiteral(secondLiteral.get(), first, type, false)));
+          : createCall(operator, List.of(value, convertLiteral(literal, first, type, false)));
     }
     QueryExpression other = planComparableValue(second);
     ColumnType otherType = values.getType(other);
@@ -153,8 +154,15 @@ record ConditionPlanner(ValuePlanner values) {
           values.getType(value).isTemporal() && literals.stream().anyMatch(Literal::isTimestamp)
               ? ColumnType.TIMESTAMP
               : values.getType(value);
+      boolean isWidenedDate =
+          values.getType(value).equals(ColumnType.DATE) && type.equals(ColumnType.TIMESTAMP);
+      boolean dropsOffsets =
+          (isWidenedDate || values.lacksTimeZone(left))
+              && literals.stream()
+                  .noneMatch(literal -> literal.type() == Literal.LiteralType.TIMESTAMPTZ);
       literals.stream()
           .filter(literal -> !literal.isNull())
+          .map(literal -> dropsOffsets ? literal.withoutTimeZone() : literal)
           .forEach(literal -> operands.add(convertLiteral(literal, left, type, true)));
       alternatives.add(createCall(Operator.IN, operands));
     }

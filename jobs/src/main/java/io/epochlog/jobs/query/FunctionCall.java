@@ -55,7 +55,7 @@ record FunctionCall(String name, List<Expression> arguments, @Nullable Expressio
   private static FunctionCall parseFilteredCall(AnalyticExpression call) {
     refuseFeature(call.getType() == AnalyticType.OVER, "a window function (OVER)");
     refuseFeature(call.getType() != AnalyticType.FILTER_ONLY, "WITHIN GROUP");
-    refuseFeature(call.isDistinct(), "DISTINCT in an aggregate");
+    refuseFeature(call.isDistinct() || call.isUnique(), "DISTINCT in an aggregate");
     AnalyticExpression expected = new AnalyticExpression();
     expected.setName(call.getName());
     expected.setType(call.getType());

@@ -83,6 +83,11 @@ record Literal(LiteralType type, String text) {
     return type == LiteralType.TIMESTAMP || type == LiteralType.TIMESTAMPTZ;
   }
 
+  /** Returns this constant as PostgreSQL types it beside a timestamp without time zone. */
+  Literal withoutTimeZone() {
+    return type == LiteralType.UNTYPED ? new Literal(LiteralType.TIMESTAMP, text) : this;
+  }
+
   boolean isNull() {
     return type == LiteralType.NULL;
   }

@@ -76,10 +76,28 @@ final class QueryTokens {
     Token start = parser.token;
     List<Token> tokens = new ArrayList<>();
     do {
-      parser.token = parser.getToken(1);
-      tokens.add(parser.token);
-    } while (parser.token.kind != CCJSqlParserConstants.EOF);
+      Token next = parser.getToken(1);
+      refuseSlashComment(next);
+      if (next.kind == CCJSqlParserConstants.ST_SEMICOLON && next.image.isBlank()) {
+        // The parser takes two blank lines for the end of a statement.
+        parser.token.next = parser.getToken(2);
+      } else {
+        parser.token = next;
+        tokens.add(next);
+      }
+    } while (tokens.isEmpty() || tokens.getLast().kind != CCJSqlParserConstants.EOF);
     parser.token = start;
     return tokens;
+  }
+
+  /** The parser skips the rest of a line after two slashes, which are an operator in PostgreSQL. */
+  private static void refuseSlashComment(Token token) {
+    for (Token comment = token.specialToken; comment != null; comment = comment.specialToken) {
+      if (comment.image.startsWith("//")) {
+        throw QueryErrors.createError(
+            "syntax error at \"//\" (line %d, column %d of the query); a comment starts with --",
+            comment.beginLine, comment.beginColumn);
+      }
+    }
   }
 }

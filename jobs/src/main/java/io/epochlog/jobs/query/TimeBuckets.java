@@ -56,12 +56,13 @@ final class TimeBuckets {
   }
 
   /** Returns the bucket of {@code date_bin(stride, time, origin)}, without its operand. */
-  static QueryExpression.Builder planBin(FunctionCall call) {
+  static QueryExpression.Builder planBin(FunctionCall call, boolean dropsOffset) {
     call.requireArgumentCount(3);
     Expression origin = call.arguments().get(2);
     QueryExpression originConstant =
         Literal.parseLiteral(origin)
             .filter(literal -> !literal.isNull())
+            .map(literal -> dropsOffset ? literal.withoutTimeZone() : literal)
             .orElseThrow(
                 () ->
                     QueryErrors.createUnsupportedError(

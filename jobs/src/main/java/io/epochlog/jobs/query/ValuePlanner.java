@@ -58,6 +58,28 @@ record ValuePlanner(Schema logSchema, String tableName) {
     return QueryPlans.getType(value, logSchema);
   }
 
+  /**
+   * Returns whether PostgreSQL gives the valid value {@code expression} the type timestamp without
+   * time zone. Only {@code date_bin} of a date and such an origin starts that.
+   */
+  boolean lacksTimeZone(Expression expression) {
+    FunctionCall call = FunctionCall.parseCall(expression).orElse(null);
+    if (call == null) {
+      return false;
+    }
+    Expression time = call.arguments().get(1);
+    if (call.name().equals("date_trunc")) {
+      return call.arguments().size() == 2 && lacksTimeZone(time);
+    }
+    Literal.LiteralType originType =
+        Literal.parseLiteral(call.arguments().get(2)).orElseThrow().type();
+    // A nested call is not planned again, which would take exponential time.
+    return FunctionCall.parseCall(time).isEmpty()
+        ? originType == Literal.LiteralType.TIMESTAMP
+            && getType(planValue(time)).equals(ColumnType.DATE)
+        : originType != Literal.LiteralType.TIMESTAMPTZ && lacksTimeZone(time);
+  }
+
   /** Returns false for a column of the log's key, and for its time buckets. */
   boolean isNullable(QueryExpression value) {
     return value.getOperator() == QueryExpression.Operator.COLUMN
@@ -93,7 +115,7 @@ record ValuePlanner(Schema logSchema, String tableName) {
     QueryExpression.Builder bucket =
         switch (call.name()) {
           case "date_trunc" -> TimeBuckets.planTruncation(call);
-          case "date_bin" -> TimeBuckets.planBin(call);
+          case "date_bin" -> TimeBuckets.planBin(call, /* dropsOffset= */ false);
           default ->
               throw QueryErrors.createError(
                   "the function %s is not supported; expected count, sum, min, max, last, date_trunc or date_bin",
@@ -105,6 +127,9 @@ record ValuePlanner(Schema logSchema, String tableName) {
       throw QueryErrors.createError(
           "%s has type %s; %s needs a timestamp or a date",
           QueryErrors.quoteSql(call.arguments().get(1)), getType(time), call.name());
+    }
+    if (call.name().equals("date_bin") && lacksTimeZone(call.arguments().get(1))) {
+      bucket = TimeBuckets.planBin(call, /* dropsOffset= */ true);
     }
     return bucket.addOperands(time).build();
   }

@@ -73,7 +73,8 @@ final class QueryEvaluationTest {
       row.setLong(2, amount);
     }
     row.endRow(operation, 0);
-    rows.getSequences()[rows.getRowCount() - 1] = rows.getRowCount() - 1;
+    int index = rows.getRowCount() - 1;
+    rows.getSequences()[index] = index;
   }
 
   private static ConnectorOptions createOptions(QueryPlan plan) {

@@ -41,6 +41,8 @@ class QueryPlannerTest {
           SELECT card FROM log; SELECT card FROM log | one statement
           SELECT card FROM log WHERE | syntax error
           SELECT card FROM log WHERE card = 'a | syntax error
+          SELECT card FROM log WHERE amount = 1 // 2 | syntax error at "//"
+          SELECT card, count(UNIQUE amount) FILTER (WHERE true) FROM log GROUP BY 1 | DISTINCT
           SELECT card FROM events | expected FROM log
           SELECT card FROM other.log | other.log
           SELECT card FROM log JOIN log b ON true | JOIN
@@ -118,12 +120,45 @@ class QueryPlannerTest {
       strings = {
         "select CARD, PaidAt, COUNT(1) N from LOG group by card, \"paidAt\";",
         "SELECT l.card, (l.paidat), count(card) AS n FROM log AS l GROUP BY 1, 2, 1 -- comment",
+        "\n\n\nSELECT card,\n\n\n\npaidAt, count(*) AS n FROM log\n\n\nGROUP BY 1, 2\n\n\n",
         "SELECT card, paidAt, /* rows */ count(*) AS \"n\" FROM log GROUP BY (card, paidAt)"
       })
   void plansOtherSpellingsAlike(String sql) {
     QueryPlan expected = planQuery("SELECT card, paidAt, count(*) AS n FROM log GROUP BY 1, 2");
 
-    assertThat(planQuery(sql)).isEqualTo(expected.toBuilder().setText(sql).build());
+    assertThat(planQuery(sql)).isEqualTo(expected.toBuilder().setText(sql.strip()).build());
+  }
+
+  /** PostgreSQL ignores the offset of an untyped constant beside a timestamp without time zone. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          due IN (TIMESTAMP '2026-03-01 00:00', @) | true
+          due IN (TIMESTAMP '2026-03-01 00:00', TIMESTAMPTZ '2026-03-02 00:00', @) | false
+          paid IN (TIMESTAMP '2026-03-01 00:00', @) | false
+          date_bin('1 day', due, TIMESTAMP '2000-01-01') = @ | true
+          date_bin('1 day', due, TIMESTAMP '2000-01-01') IN ('2026-03-01', @) | true
+          date_trunc('day', date_bin('1 day', due, TIMESTAMP '2000-01-01')) < @ | true
+          date_bin('1 day', date_bin('1 day', due, TIMESTAMP '2000-01-01'), @) IS NULL | true
+          date_bin('1 day', due, '2000-01-01') = @ | false
+          date_bin('1 day', paid, TIMESTAMP '2000-01-01') = @ | false
+          date_trunc('day', due) = @ | false
+          """)
+  void dropsTheOffsetOfAConstantAsPostgresDoes(String condition, boolean dropsOffset) {
+    Schema schema =
+        new Schema(
+            List.of(new Column("due", ColumnType.DATE), new Column("paid", ColumnType.TIMESTAMP)),
+            List.of());
+    String sql = "SELECT due FROM log WHERE " + condition;
+    String expected = dropsOffset ? "'2026-03-31 00:00'" : "'2026-03-30 22:00'";
+
+    assertThat(
+            QueryPlanner.planQuery(sql.replace("@", "'2026-03-31 00:00+02'"), schema, false)
+                .getFilter())
+        .isEqualTo(QueryPlanner.planQuery(sql.replace("@", expected), schema, false).getFilter());
   }
 
   @Test

@@ -70,10 +70,14 @@ final class ConnectionUsage {
       callNanos = 0;
     }
     quota.ifPresent(
-        known ->
-            report
-                .setQuotaId(known.serverId())
-                .setConnectionQuota(known.connectionCount())
-                .setUtilization(utilization));
+        known -> {
+          report
+              .setQuotaId(known.serverId())
+              .setConnectionQuota(known.connectionCount())
+              .setUtilization(utilization);
+          known
+              .widerQuotas()
+              .forEach(wider -> report.putWiderQuotas(wider.serverId(), wider.connectionCount()));
+        });
   }
 }

@@ -70,7 +70,7 @@ final class AggregateWriter implements KeyedWriter {
       SqlSinkOptions options,
       TableGuard guard,
       TransactionPrologue prologue,
-      boolean checksKeyOrder)
+      boolean writesOtherTable)
       throws SQLException, SinkException {
     this.guard = guard;
     this.connection = target.connection();
@@ -83,7 +83,7 @@ final class AggregateWriter implements KeyedWriter {
     for (ColumnMapping column : columns) {
       MergeExpressions.verifyType(column, target.getType(column), options);
     }
-    expressions = new MergeExpressions(target, options);
+    expressions = new MergeExpressions(target, options, PostgresConnections.storesUtf8(connection));
     arrayWriter =
         new ArrayWriter(
             target,
@@ -111,8 +111,8 @@ final class AggregateWriter implements KeyedWriter {
         target.listNullableKeyColumns(options).isEmpty()
             ? _ -> buildMergeSql(changesQuery, HAS_NEW_KEYS_SQL)
             : null;
-    if (checksKeyOrder || options.needsKeyTable(target.listInexactKeyColumns())) {
-      // The rollback of a faster merge would undo the key table's changes too.
+    if (writesOtherTable) {
+      // The rollback of a faster merge would undo the changes of the key or position table too.
       directMerge = null;
       unreducedMerge = null;
     }
@@ -253,7 +253,8 @@ final class AggregateWriter implements KeyedWriter {
     String newKeyCondition = insertCondition;
     if (!nullableNames.isEmpty()) {
       String nullMatch = target.key().buildNullMatch(nullableNames);
-      nullUpdateSql = updateSql + nullMatch + " RETURNING " + ROW_INDEX;
+      nullUpdateSql =
+          updateSql + nullMatch + PartitionPruner.NULL_MATCH_MARKER + " RETURNING " + ROW_INDEX;
       newKeyCondition =
           "epochlog_change.%1$s NOT IN (SELECT %1$s FROM epochlog_null_updated)"
               .formatted(ROW_INDEX);
@@ -264,7 +265,7 @@ final class AggregateWriter implements KeyedWriter {
         epochlog_null_updated AS (%3$s),
         epochlog_inserted AS (INSERT INTO %1$s AS target (%7$s) SELECT %11$s
           FROM epochlog_change FULL JOIN epochlog_updated target ON %5$s
-          WHERE (%6$s) IS NULL AND %10$s ORDER BY %9$s %8$s RETURNING 1)
+          WHERE num_nonnulls(%6$s) = 0 AND %10$s ORDER BY %9$s %8$s RETURNING 1)
         SELECT (SELECT count(*) FROM epochlog_change) > (SELECT count(*) FROM epochlog_updated)
             + (SELECT count(*) FROM epochlog_null_updated) + (SELECT count(*) FROM epochlog_inserted),
           CASE WHEN (SELECT relhassubclass AND relkind = 'r' FROM pg_class WHERE oid = %12$s)

@@ -335,19 +335,16 @@ final class FieldEncoder {
 
   private void encodeArray(ColumnVector values, int row, CopyBuffer output) throws SQLException {
     String json = values.getString(row);
-    if (json.strip().equals("null")) {
+    if (ArrayLiterals.isJsonNull(json)) {
       output.putNull();
       return;
     }
-    boolean hasJsonbElements = targetType.unmodifiedName().equals("jsonb[]");
-    if (hasJsonbElements) {
+    PostgresType element = targetType.members().getFirst();
+    if (element.receiveFunction().equals("jsonb_recv")) {
       checkJson(values, row);
     }
     byte[] bytes =
-        ArrayLiterals.convertArray(
-                json, hasJsonbElements || targetType.unmodifiedName().equals("json[]"))
-            .orElseThrow(() -> column.createConversionError("JSON that is not an array"))
-            .getBytes(StandardCharsets.UTF_8);
+        new ArrayLiterals(column, element).convertArray(json).getBytes(StandardCharsets.UTF_8);
     output.beginField(bytes.length).put(bytes);
   }
 

@@ -55,6 +55,12 @@ record KeyedTarget(
     return requireNonNull(types.get(column));
   }
 
+  /** See {@link PostgresType#convertsJsonNull}. */
+  boolean convertsJsonNull(int columnIndex) {
+    ColumnMapping column = columns.get(columnIndex);
+    return getType(column).convertsJsonNull(column.source().type());
+  }
+
   List<ColumnMapping> listValueColumns() {
     return columns.stream().filter(column -> !keyColumns.contains(column)).toList();
   }

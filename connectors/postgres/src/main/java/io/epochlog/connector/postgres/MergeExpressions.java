@@ -14,8 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** The SQL expressions that reduce partial aggregates, and merge them into stored rows. */
-record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
+/**
+ * The SQL expressions that reduce partial aggregates, and merge them into stored rows.
+ *
+ * @param storesUtf8 whether the collation C orders strings as the log does, by their UTF-8 bytes
+ */
+record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boolean storesUtf8) {
   /** Throws {@code REJECTED} if merging {@code column} in {@code type} would be inexact. */
   static void verifyType(ColumnMapping column, PostgresType type, SqlSinkOptions options)
       throws SinkException {
@@ -85,7 +89,11 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
     };
   }
 
-  private static String buildExtremum(ColumnMapping column, String function, String direction) {
+  private String buildExtremum(ColumnMapping column, String function, String direction) {
+    if (needsUtf8Order(column)) {
+      return buildFirstValue(
+          column.getSqlName(), buildUtf8Bytes(column.getSqlName()) + " " + direction, "");
+    }
     String value = column.getSqlName() + getCollateClause(column);
     return switch (column.source().type().kind()) {
       // The server has no min or max of these types.
@@ -95,8 +103,9 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
     };
   }
 
+  /** IS NOT NULL would be false for a composite value with a null field. */
   private static String buildFirstValue(String name, String order, String extraFilter) {
-    return "(array_agg(%1$s ORDER BY %2$s) FILTER (WHERE %1$s IS NOT NULL%3$s))[1]"
+    return "(array_agg(%1$s ORDER BY %2$s) FILTER (WHERE num_nulls(%1$s) = 0%3$s))[1]"
         .formatted(name, order, extraFilter);
   }
 
@@ -126,10 +135,31 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options) {
                       "coalesce(target.%1$s, 0) + coalesce(%2$s.%1$s, 0)"
                           .formatted(summed.getSqlName(), source))
               .orElse("coalesce(%1$s + %2$s, %2$s, %1$s)".formatted(stored, partial));
-      case MIN -> "least(%s, %s%s)".formatted(stored, partial, getCollateClause(column));
-      case MAX -> "greatest(%s, %s%s)".formatted(stored, partial, getCollateClause(column));
+      case MIN, MAX -> mergeExtremum(column, stored, partial, function == MergeFunction.MIN);
       case LAST -> column.isPreserved() ? stored : "coalesce(%s, %s)".formatted(partial, stored);
     };
+  }
+
+  private String mergeExtremum(
+      ColumnMapping column, String stored, String partial, boolean isMinimum) {
+    return needsUtf8Order(column)
+        ? "CASE WHEN %s %s %s THEN %s ELSE coalesce(%s, %4$s) END"
+            .formatted(
+                buildUtf8Bytes(partial),
+                isMinimum ? "<" : ">",
+                buildUtf8Bytes(stored),
+                partial,
+                stored)
+        : "%s(%s, %s%s)"
+            .formatted(isMinimum ? "least" : "greatest", stored, partial, getCollateClause(column));
+  }
+
+  private boolean needsUtf8Order(ColumnMapping column) {
+    return !storesUtf8 && column.source().type().kind() == Kind.STRING;
+  }
+
+  private static String buildUtf8Bytes(String text) {
+    return "convert_to(" + text + ", 'UTF8')";
   }
 
   /** Implements {@link SumCounts}. {@code buildSum} returns the new value of an additive column. */

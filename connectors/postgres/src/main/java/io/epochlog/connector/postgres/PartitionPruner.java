@@ -17,6 +17,9 @@ record PartitionPruner(KeyedTarget target, TableGuard guard, StagingTable stagin
   static final String READ_LOCK = "ACCESS SHARE";
   static final String WRITE_LOCK = "ROW EXCLUSIVE";
 
+  /** Follows a join on {@link UniqueKey#buildNullMatch}, and marks where its constants go. */
+  static final String NULL_MATCH_MARKER = " /* null groups */";
+
   /** LOCK TABLE is also refused to a role that has privileges only on columns. */
   private static final Set<String> REFUSED_LOCK_STATES =
       Set.of(PostgresSession.LOCK_TIMEOUT_STATE, "42501");
@@ -53,7 +56,11 @@ record PartitionPruner(KeyedTarget target, TableGuard guard, StagingTable stagin
         || tryLockPartitions(lockMode)) {
       return executor.executeSql(sql);
     }
-    String prunedSql = sql.replace(match, match + buildPartitionFilter());
+    String prunedSql = sql.replace(match, match + buildPartitionFilter(/* matchesNulls= */ false));
+    if (sql.contains(NULL_MATCH_MARKER)) {
+      prunedSql =
+          prunedSql.replace(NULL_MATCH_MARKER, buildPartitionFilter(/* matchesNulls= */ true));
+    }
     // For values that its statistics lack, the planner would scan the staged rows once for each
     // stored row.
     Statements.executeSql(target.connection(), "SET LOCAL enable_nestloop = off");
@@ -82,7 +89,7 @@ record PartitionPruner(KeyedTarget target, TableGuard guard, StagingTable stagin
   /**
    * Returns conditions that every staged key meets. A unique index has all partitioning columns.
    */
-  private String buildPartitionFilter() throws SQLException {
+  private String buildPartitionFilter(boolean matchesNulls) throws SQLException {
     List<String> columnNames =
         Statements.queryRows(
             target.connection(),
@@ -93,31 +100,50 @@ record PartitionPruner(KeyedTarget target, TableGuard guard, StagingTable stagin
       ColumnMapping column = target.keyColumns().get(index);
       UniqueKey.Part part = target.key().parts().get(index);
       if (columnNames.contains(part.name())) {
-        readStagedValues(column)
-            .ifPresent(
-                values ->
-                    filter.append(
-                        " AND target.%s %s ANY (%s%s)"
-                            .formatted(
-                                column.getSqlName(),
-                                part.operator(),
-                                values,
-                                part.collateClause())));
+        String nullMatch =
+            matchesNulls && hasStagedNull(column)
+                ? " OR target.%s IS NULL".formatted(column.getSqlName())
+                : "";
+        buildValueMatch(column, part)
+            .ifPresent(match -> filter.append(" AND (" + match + nullMatch + ")"));
       }
     }
     return filter.toString();
   }
 
-  /** Returns an array literal, unless it would be inexact, as under a low extra_float_digits. */
-  private Optional<String> readStagedValues(ColumnMapping column) throws SQLException {
+  private boolean hasStagedNull(ColumnMapping column) throws SQLException {
+    return Statements.hasRow(
+        target.connection(),
+        "SELECT FROM %s WHERE %s IS NULL".formatted(staging.getName(), column.getSqlName()));
+  }
+
+  /**
+   * Returns a comparison with the staged values that are not null, unless their literal would be
+   * inexact, as under a low extra_float_digits. Without any, it selects the partition of null,
+   * since the server prunes nothing for a constant condition.
+   */
+  private Optional<String> buildValueMatch(ColumnMapping column, UniqueKey.Part part)
+      throws SQLException {
     String type = target.getType(column).unmodifiedName() + "[]";
     String sql =
-        "SELECT list::text FROM (SELECT array_agg(DISTINCT %s) AS list FROM %s) staged WHERE list::text::%s = list"
+        """
+        SELECT list::text FROM (SELECT array_agg(DISTINCT %1$s) AS list FROM %2$s WHERE num_nulls(%1$s) = 0) staged
+        WHERE list::text::%3$s IS NOT DISTINCT FROM list
+        """
             .formatted(column.getSqlName(), staging.getName(), type);
     return Statements.queryRows(
             target.connection(),
             sql,
-            row -> TransactionPrologue.quoteLiteral(row.getString(1)) + "::" + type)
+            row ->
+                row.getString(1) == null
+                    ? "target.%s IS NULL".formatted(column.getSqlName())
+                    : "target.%s %s ANY (%s::%s%s)"
+                        .formatted(
+                            column.getSqlName(),
+                            part.operator(),
+                            TransactionPrologue.quoteLiteral(row.getString(1)),
+                            type,
+                            part.collateClause()))
         .stream()
         .findFirst();
   }

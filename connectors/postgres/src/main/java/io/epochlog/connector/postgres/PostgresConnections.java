@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 
 /** Opens connections to PostgreSQL. */
@@ -31,13 +32,15 @@ public final class PostgresConnections {
   private static final double QUOTA_FRACTION = 0.6;
 
   /**
-   * Selects the tightest of the server's, the database's and the role's limit, less the sessions of
-   * other clients. Copies of a server share its system id, but not its start time.
+   * Selects the server's, the database's and the role's limit, less the sessions of other clients,
+   * with the tightest first. Copies of a server share its system id, but not its start time.
    */
   private static final String FREE_CONNECTIONS_SQL =
       """
       WITH other AS (SELECT datid, usesysid FROM pg_stat_activity
-        WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND application_name !~ '^epochlog[/-]')
+        WHERE datid IS NOT NULL AND usesysid IS NOT NULL AND application_name !~ '^epochlog[/-]'
+          AND (? AND state = 'idle' AND query ~* '^(discard all|reset all|$)'
+            AND usename = session_user AND datname = current_database()) IS NOT TRUE)
       SELECT extract(epoch FROM pg_postmaster_start_time()) || scope, free_count FROM (
         SELECT '', current_setting('max_connections')::integer
           - current_setting('superuser_reserved_connections')::integer
@@ -46,19 +49,30 @@ public final class PostgresConnections {
           FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
         UNION ALL SELECT '/role/' || oid, rolconnlimit - (SELECT count(*) FROM other WHERE usesysid = oid)
           FROM pg_roles WHERE rolname = session_user AND rolconnlimit >= 0
-        ) limits (scope, free_count) ORDER BY free_count LIMIT 1
+        ) limits (scope, free_count) ORDER BY free_count
       """;
 
   private PostgresConnections() {}
 
-  static ConnectionQuota readQuota(Connection connection) throws SQLException {
-    return Statements.queryRows(
+  /** A session that a pooler has reset for the next client of this role counts as free. */
+  static ConnectionQuota readQuota(Connection connection, boolean isPooled) throws SQLException {
+    List<ConnectionQuota> quotas =
+        Statements.queryRows(
             connection,
             FREE_CONNECTIONS_SQL,
             row ->
                 new ConnectionQuota(
-                    row.getString(1), Math.max(1, (int) (QUOTA_FRACTION * row.getInt(2)))))
-        .getFirst();
+                    row.getString(1), Math.max(1, (int) (QUOTA_FRACTION * row.getInt(2)))),
+            isPooled);
+    ConnectionQuota tightest = quotas.getFirst();
+    return new ConnectionQuota(
+        tightest.serverId(), tightest.connectionCount(), quotas.subList(1, quotas.size()));
+  }
+
+  /** Returns whether the database stores text in the bytes that the driver sends. */
+  static boolean storesUtf8(Connection connection) throws SQLException {
+    String encoding = connection.unwrap(PGConnection.class).getParameterStatus("server_encoding");
+    return "UTF8".equals(encoding) || "SQL_ASCII".equals(encoding);
   }
 
   static String buildSynchronousCommitSql(boolean isLocal) {

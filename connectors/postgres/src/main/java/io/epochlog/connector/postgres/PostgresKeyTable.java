@@ -17,6 +17,7 @@ import java.util.StringJoiner;
  * A key table whose row locks make the sink tasks that share a key change it one after the other.
  */
 final class PostgresKeyTable implements KeyTable {
+  private final KeyedTarget target;
   private final Connection connection;
   private final StagingTable stagedKeys;
   private final String lockSql;
@@ -26,6 +27,7 @@ final class PostgresKeyTable implements KeyTable {
   /** Creates {@code table} if it is missing. */
   PostgresKeyTable(KeyedTarget target, TableCatalog catalog, TableName table)
       throws SQLException, SinkException {
+    this.target = target;
     connection = target.connection();
     List<ColumnMapping> keyColumns = target.keyColumns();
     List<String> names = KeyTable.listKeyColumnNames(keyColumns.size());
@@ -74,6 +76,13 @@ final class PostgresKeyTable implements KeyTable {
         FROM unnest(?::text[]::tid[], ?::bytea[]) entry (row_id, history) WHERE stored.ctid = entry.row_id
         """
             .formatted(table);
+  }
+
+  @Override
+  public boolean isStoredAsNull(RowBuffer rows, int columnIndex, int row) {
+    return KeyTable.super.isStoredAsNull(rows, columnIndex, row)
+        || (target.convertsJsonNull(columnIndex)
+            && ArrayLiterals.isJsonNull(rows.getColumn(columnIndex).getString(row)));
   }
 
   @Override

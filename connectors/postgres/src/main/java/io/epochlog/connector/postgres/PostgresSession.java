@@ -267,18 +267,23 @@ final class PostgresSession implements SqlSession {
     KeyedTarget target = KeyedTarget.readTarget(opened, channel, table, columns, sqlOptions);
     keyedTarget = target;
     target.verifyNullableKeys(sqlOptions);
+    boolean needsKeyTable = sqlOptions.needsKeyTable(target.listInexactKeyColumns(), claim);
     KeyedWriter writer =
         sqlOptions.mode() == WriteMode.UPSERT
             ? new UpsertWriter(target, sqlOptions, guard, prologue)
             : new AggregateWriter(
-                target, sqlOptions, guard, prologue, /* checksKeyOrder= */ rules != null);
+                target,
+                sqlOptions,
+                guard,
+                prologue,
+                /* writesOtherTable= */ rules != null || needsKeyTable);
     hasCrossKeyConstraint = target.hasCrossKeyConstraint(sqlOptions);
     mergesKeys = sqlOptions.mergesKeys(target.listInexactKeyColumns());
     positionReader = writer.findPositionColumns();
     if (rules != null && !mergesKeys) {
       positionColumns = positionReader;
     }
-    if (!sqlOptions.needsKeyTable(target.listInexactKeyColumns())) {
+    if (!needsKeyTable) {
       return LegacyKeyCheck.wrapWriter(writer, target);
     }
     guard.addKeyTable();
@@ -348,7 +353,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public Optional<ConnectionQuota> readConnectionQuota() throws SQLException {
-    return Optional.of(PostgresConnections.readQuota(requireNonNull(connection)));
+    return Optional.of(PostgresConnections.readQuota(requireNonNull(connection), isPooled));
   }
 
   @Override
@@ -369,6 +374,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public boolean mergesKeys() {
     return mergesKeys;
+  }
+
+  @Override
+  public boolean mayStoreValueAsNull(int columnIndex) {
+    return requireNonNull(keyedTarget).convertsJsonNull(columnIndex);
   }
 
   @Override
@@ -486,9 +496,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean storesUnicode() throws SQLException {
-    String encoding =
-        requireNonNull(connection).unwrap(PGConnection.class).getParameterStatus("server_encoding");
-    return "UTF8".equals(encoding) || "SQL_ASCII".equals(encoding);
+    return PostgresConnections.storesUtf8(requireNonNull(connection));
   }
 
   @Override

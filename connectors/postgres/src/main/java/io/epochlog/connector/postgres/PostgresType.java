@@ -8,13 +8,15 @@ import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.ColumnType.Kind;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.postgresql.core.Oid;
@@ -26,6 +28,8 @@ import org.postgresql.core.Oid;
  * @param modifier the length, precision or scale as the catalog encodes it, or -1
  * @param sqlName the base type for use in SQL, with its modifier
  * @param unmodifiedName the same without a modifier
+ * @param delimiter what separates values of this type in an array literal
+ * @param members the element type of an array, or the field types of a composite type
  */
 record PostgresType(
     String receiveFunction,
@@ -33,21 +37,26 @@ record PostgresType(
     String sqlName,
     String unmodifiedName,
     int oid,
-    int arrayOid) {
+    int arrayOid,
+    char delimiter,
+    List<PostgresType> members) {
   private static final int MODIFIER_HEADER_BYTES = 4;
   private static final Set<String> TEXT_FUNCTIONS =
       Set.of("textrecv", "varcharrecv", "bpcharrecv", "citextrecv");
+  private static final String COLUMNS_SQL =
+      "SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attrelid = ";
+
+  /** Resolves the domains in a query for names, numbers, types and modifiers. */
   private static final String BASE_TYPES_SQL =
       """
-      WITH RECURSIVE chain (name, type, modifier) AS (
-        SELECT attname, atttypid, atttypmod FROM pg_attribute
-        WHERE attrelid = to_regclass(?) AND attnum > 0 AND NOT attisdropped
+      WITH RECURSIVE chain (name, number, type, modifier) AS (%s
         UNION ALL
-        SELECT name, typbasetype, typtypmod FROM chain JOIN pg_type ON oid = type
+        SELECT name, number, typbasetype, typtypmod FROM chain JOIN pg_type ON oid = type
         WHERE typtype = 'd')
-      SELECT name, coalesce(proname, ''), modifier, format_type(type, modifier), format_type(type, -1), type::int4, typarray::int4
+      SELECT name, coalesce(proname, ''), modifier, format_type(type, modifier), format_type(type, -1),
+        type::int4, typarray::int4, typdelim::text, typelem::int8, typrelid::int8
       FROM chain JOIN pg_type ON pg_type.oid = type AND typtype <> 'd'
-        LEFT JOIN pg_proc ON pg_proc.oid = typreceive
+        LEFT JOIN pg_proc ON pg_proc.oid = typreceive ORDER BY number
       """;
 
   /** Returns the type of the target of each of {@code columns}. */
@@ -59,22 +68,12 @@ record PostgresType(
 
   static List<PostgresType> readTypes(
       Connection connection, TableName table, List<String> columnNames) throws SQLException {
-    Map<String, PostgresType> typesByName = new HashMap<>();
-    Statements.queryRows(
+    Map<String, PostgresType> typesByName =
+        queryTypes(
             connection,
-            BASE_TYPES_SQL,
-            row ->
-                Map.entry(
-                    row.getString(1),
-                    new PostgresType(
-                        row.getString(2),
-                        row.getInt(3),
-                        row.getString(4),
-                        row.getString(5),
-                        row.getInt(6),
-                        row.getInt(7))),
-            table.toString())
-        .forEach(entry -> typesByName.put(entry.getKey(), entry.getValue()));
+            COLUMNS_SQL + "to_regclass(?) AND attname = ANY (?)",
+            table.toString(),
+            columnNames.toArray(String[]::new));
     List<PostgresType> types = new ArrayList<>();
     for (String columnName : columnNames) {
       PostgresType type = typesByName.get(columnName);
@@ -84,6 +83,44 @@ record PostgresType(
       types.add(type);
     }
     return types;
+  }
+
+  private static Map<String, PostgresType> queryTypes(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    Map<String, PostgresType> typesByName = new LinkedHashMap<>();
+    Statements.queryRows(
+            connection,
+            BASE_TYPES_SQL.formatted(sql),
+            row ->
+                Map.entry(
+                    row.getString(1),
+                    new PostgresType(
+                        row.getString(2),
+                        row.getInt(3),
+                        row.getString(4),
+                        row.getString(5),
+                        row.getInt(6),
+                        row.getInt(7),
+                        row.getString(8).charAt(0),
+                        List.copyOf(readMembers(connection, row).values()))),
+            parameters)
+        .forEach(entry -> typesByName.put(entry.getKey(), entry.getValue()));
+    return typesByName;
+  }
+
+  /** {@code row} is a result of {@link #BASE_TYPES_SQL}. An array's modifier is its element's. */
+  private static Map<String, PostgresType> readMembers(Connection connection, ResultSet row)
+      throws SQLException {
+    return switch (row.getString(2)) {
+      case "array_recv" ->
+          queryTypes(
+              connection,
+              "SELECT ''::name, 0::int2, ?::int8::oid, ?::int4",
+              row.getLong(9),
+              row.getInt(3));
+      case "record_recv" -> queryTypes(connection, COLUMNS_SQL + "?::int8::oid", row.getLong(10));
+      default -> Map.of();
+    };
   }
 
   /** Returns the SQL type that holds every value of {@code type}. */
@@ -125,12 +162,22 @@ record PostgresType(
         "text",
         unmodifiedName,
         Oid.TEXT,
-        Oid.TEXT_ARRAY);
+        Oid.TEXT_ARRAY,
+        delimiter,
+        members);
   }
 
-  /** Returns whether the modifier rounds or truncates a value, where others refuse it. */
+  /**
+   * Returns whether the modifier of a scalar rounds or truncates a value, where others refuse it.
+   */
   boolean mayRoundInput() {
-    return modifier >= 0 && unmodifiedName.matches("(numeric|time|interval|character|bpchar).*");
+    return modifier >= 0
+        && receiveFunction.matches("(numeric|time.*|interval)_recv|(var|bp)charrecv");
+  }
+
+  /** Returns whether this type stores the JSON value {@code null} of {@code source} as SQL null. */
+  boolean convertsJsonNull(ColumnType source) {
+    return source.kind() == Kind.JSON && isArray();
   }
 
   boolean isArray() {

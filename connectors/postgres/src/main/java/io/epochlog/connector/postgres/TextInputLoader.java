@@ -9,8 +9,8 @@ import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -20,17 +20,11 @@ import java.util.StringJoiner;
  * casts them.
  */
 final class TextInputLoader implements RowLoader {
-  /** Some input functions, such as those of tsvector and hstore, report no data exception. */
-  private static final String INPUT_ERROR_STATES = "22...|42601|42602|42704|XX000";
-
   private final Connection connection;
   private final StagingTable textTable;
   private final String insertSql;
 
-  /**
-   * For each cast column, a query that fails at invalid text, and has a row if a value is rounded.
-   */
-  private final Map<ColumnMapping, String> checkQueries = new LinkedHashMap<>();
+  private final List<TextInputCheck> checks = new ArrayList<>();
 
   TextInputLoader(
       Connection connection,
@@ -59,14 +53,7 @@ final class TextInputLoader implements RowLoader {
       String value = column.getSqlName();
       if (type.needsTextInput(column.source().type())) {
         value += "::" + type.unmodifiedName();
-        checkQueries.put(
-            column,
-            "SELECT FROM %s WHERE %s"
-                .formatted(
-                    textTable.getName(),
-                    type.mayRoundInput()
-                        ? "%1$s <> %1$s::%2$s".formatted(value, type.sqlName())
-                        : "num_nulls(%s) > 1".formatted(value)));
+        checks.add(new TextInputCheck(connection, textTable.getName(), column, type));
       }
       values.add(value);
     }
@@ -85,26 +72,11 @@ final class TextInputLoader implements RowLoader {
   @Override
   public long copyRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     textTable.stageRows(rows, rowIndexes);
-    for (Map.Entry<ColumnMapping, String> check : checkQueries.entrySet()) {
-      verifyText(check.getKey(), check.getValue());
+    for (TextInputCheck check : checks) {
+      check.verifyTexts();
     }
     int rowCount = Statements.executeUpdate(connection, insertSql);
     Statements.executeSql(connection, textTable.takeClearSql());
     return rowCount;
-  }
-
-  private void verifyText(ColumnMapping column, String query) throws SQLException {
-    boolean isRounded;
-    try {
-      isRounded = Statements.hasRow(connection, query);
-    } catch (SQLException e) {
-      if (!String.valueOf(e.getSQLState()).matches(INPUT_ERROR_STATES)) {
-        throw e;
-      }
-      throw column.createConversionError("text that is not a valid value of its type");
-    }
-    if (isRounded) {
-      throw column.createConversionError("a value that it would round or truncate");
-    }
   }
 }

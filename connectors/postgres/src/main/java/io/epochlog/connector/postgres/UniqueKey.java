@@ -104,7 +104,8 @@ record UniqueKey(List<Part> parts) {
 
   /**
    * Is {@link #buildMatch} for the changes that have a null in one of {@code nullableNames}. The
-   * server can use the index for it, but no hash or merge join.
+   * server can use the index for it, but no hash or merge join. IS NULL alone would also hold for a
+   * composite value whose fields are all null.
    */
   String buildNullMatch(List<String> nullableNames) {
     StringJoiner match = new StringJoiner(" AND ");
@@ -114,9 +115,9 @@ record UniqueKey(List<Part> parts) {
       String staged = "epochlog_change." + TableName.quoteIdentifier(part.name());
       if (nullableNames.contains(part.name())) {
         match.add(
-            "(%s OR %s IS NULL AND %s IS NULL)"
+            "(%1$s OR %2$s IS NULL AND num_nulls(%2$s, %3$s) = 2)"
                 .formatted(part.buildMatch(stored, staged), stored, staged));
-        hasNull.add(staged + " IS NULL");
+        hasNull.add("num_nulls(" + staged + ") = 1");
       } else {
         match.add(part.buildMatch(stored, staged));
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryPlan;
@@ -13,12 +14,14 @@ import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.SqlQueryContract;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Tag;
@@ -88,6 +91,40 @@ final class GroupedSinkTest extends PostgresFixture {
         .contains(6);
   }
 
+  @Test
+  void reportsTheQuotaOfTheServerBesideThatOfTheRole() throws Exception {
+    server.executeSql("ALTER ROLE CURRENT_USER CONNECTION LIMIT 11");
+
+    ConnectionQuota quota =
+        openGroupedDriver(0).getConnection().readConnectionQuota().orElseThrow();
+
+    assertThat(quota.serverId()).contains("/role/");
+    assertThat(quota.widerQuotas())
+        .singleElement()
+        .matches(wider -> quota.serverId().startsWith(wider.serverId() + "/"))
+        .matches(wider -> wider.connectionCount() > quota.connectionCount());
+  }
+
+  @Test
+  void waitsForNoPartitionThatItDoesNotWrite() throws Exception {
+    server.executeSql(
+        """
+        CREATE TABLE events (shop bigint, total bigint, name text, UNIQUE NULLS NOT DISTINCT (shop)) PARTITION BY LIST (shop);
+        CREATE TABLE written PARTITION OF events FOR VALUES IN (1, NULL);
+        CREATE TABLE locked PARTITION OF events FOR VALUES IN (2)
+        """);
+    SinkDriver driver = openGroupedDriver(0);
+    Connection holder = closeAfterTest(server.openConnection());
+    holder.setAutoCommit(false);
+    Statements.executeSql(holder, "LOCK locked IN SHARE MODE");
+
+    driver.addRow(0, 1, 1, "a").commitRows();
+    driver.addRow(0, null, 1, "a").commitRows();
+    driver.addRow(0, 1, 1, "a").addRow(0, null, 1, "a").commitRows();
+
+    assertThat(queryColumn(server, ROWS_SQL)).containsExactly("1|2|a", "|2|a");
+  }
+
   private SinkDriver openGroupedDriver(int vnode) throws SinkException {
     QueryPlan.Builder plan = QueryPlan.newBuilder();
     plan.getGroupingBuilder().setSpansVnodes(true);
@@ -99,14 +136,25 @@ final class GroupedSinkTest extends PostgresFixture {
 
   @Nested
   final class Contract extends SqlQueryContract {
+    private @Nullable String url;
+
     @Override
     protected ConnectorOptions getConnectionOptions() {
       return createOptions(server.getPort());
     }
 
     @Override
+    protected ConnectorOptions createDatabaseInOtherEncoding() throws SQLException {
+      server.executeSql("CREATE DATABASE other ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0");
+      url = server.getUrl().replaceFirst("/postgres$", "/other");
+      return getConnectionOptions().withOption("url", url);
+    }
+
+    @Override
     protected Connection openConnection() throws SQLException {
-      return server.openConnection();
+      return url == null
+          ? server.openConnection()
+          : DriverManager.getConnection(url, PostgresServer.USER, "");
     }
 
     @Override

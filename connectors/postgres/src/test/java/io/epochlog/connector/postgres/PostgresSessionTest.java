@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.connector.sql.Statements;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -149,6 +151,27 @@ final class PostgresSessionTest extends PostgresFixture {
         .hasMessageContainingAll("transaction pooling", "pool_mode = session");
 
     assertThat(readPooledSession(pooler)).isEqualTo("0 0");
+  }
+
+  @Test
+  void countsNoReleasedSessionOfAPoolAsAnotherClient(@TempDir Path directory) throws Exception {
+    PgBouncer pooler = closeAfterTest(new PgBouncer(directory, server, "pool_mode = session"));
+    SinkConnection sink = openDriver(createOptions(pooler.getPort()), 1).getConnection();
+    int initialCount = sink.readConnectionQuota().orElseThrow().connectionCount();
+    List<Connection> others = new ArrayList<>();
+    for (int index = 0; index < 10; index++) {
+      others.add(closeAfterTest(pooler.openConnection()));
+      Statements.executeSql(others.getLast(), "SELECT 1");
+    }
+    assertThat(sink.readConnectionQuota().orElseThrow().connectionCount()).isLessThan(initialCount);
+
+    for (Connection other : others) {
+      other.close();
+    }
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> sink.readConnectionQuota().orElseThrow().connectionCount() >= initialCount);
   }
 
   @Test

@@ -50,7 +50,7 @@ public interface KeyTable {
     return options.mode() == WriteMode.UPSERT
         ? new NewestRowWriter(
             writer, table, options, rules, mergesKeys, new VersionColumns(claim, options))
-        : new LatestValueWriter(writer, table, options);
+        : new LatestValueWriter(writer, table, options, this::isStoredAsNull);
   }
 
   /** Histories take far more memory than rows, so a large write reads them in these parts. */
@@ -76,6 +76,11 @@ public interface KeyTable {
                 + " the latter's columns to (%s), and keep its rows")
             .formatted(table, expectedDefinitions),
         null);
+  }
+
+  /** Returns whether the target stores null for the value of {@code row} in a column of the log. */
+  default boolean isStoredAsNull(RowBuffer rows, int columnIndex, int row) {
+    return rows.getColumn(columnIndex).isNull(row);
   }
 
   /** Inserts the missing keys of the rows at {@code rowIndexes}, and locks all of their keys. */

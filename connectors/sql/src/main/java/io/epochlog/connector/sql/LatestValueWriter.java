@@ -13,10 +13,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * Keeps the latest value of each column that mode increment does not sum, in a table that treats
- * different keys of the log as equal. Those are in several vnodes, which sink tasks apply in any
- * order. So the key table has the epoch of each such value, and an earlier epoch's value is passed
- * on as null.
+ * Keeps the latest value of each column that mode increment does not sum, if one key of the table
+ * can be in several vnodes: the table treats different keys of the log as equal, or the writers'
+ * key mapping is unproven. Sink tasks apply those in any order. So the key table has the epoch of
+ * each such value, and an earlier epoch's value is passed on as null.
  */
 final class LatestValueWriter implements RowWriter {
   /**
@@ -24,13 +24,21 @@ final class LatestValueWriter implements RowWriter {
    */
   private static final ByteString HEADER = ByteString.copyFrom(new byte[] {1, -1, -2});
 
+  /** See {@link KeyTable#isStoredAsNull}. */
+  interface NullTest {
+    boolean isStoredAsNull(RowBuffer rows, int columnIndex, int row);
+  }
+
+  private final NullTest nullTest;
   private final RowWriter increments;
   private final KeyTable keyTable;
 
   /** Ascending. Columns are only appended to a schema, so a stored history is a prefix. */
   private final int[] columnIndexes;
 
-  LatestValueWriter(RowWriter increments, KeyTable keyTable, SqlSinkOptions options) {
+  LatestValueWriter(
+      RowWriter increments, KeyTable keyTable, SqlSinkOptions options, NullTest nullTest) {
+    this.nullTest = nullTest;
     this.increments = increments;
     this.keyTable = keyTable;
     columnIndexes = options.streamLatestValueIndexes().toArray();
@@ -85,7 +93,8 @@ final class LatestValueWriter implements RowWriter {
     for (int index = 0; index < epochs.length; index++) {
       if (rows.getEpoch(row) < epochs[index]) {
         outdatedColumns.set(columnIndexes[index]);
-      } else if (!rows.isRetraction(row) && !rows.getColumn(columnIndexes[index]).isNull(row)) {
+      } else if (!rows.isRetraction(row)
+          && !nullTest.isStoredAsNull(rows, columnIndexes[index], row)) {
         epochs[index] = rows.getEpoch(row);
       }
     }

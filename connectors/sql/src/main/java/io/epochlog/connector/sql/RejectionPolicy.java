@@ -3,6 +3,7 @@ package io.epochlog.connector.sql;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.RowBatch;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,16 +28,12 @@ final class RejectionPolicy {
       SqlSinkOptions options,
       TableName table,
       List<ColumnMapping> columns,
-      int initialColumnCount) {
+      BitSet addedColumns) {
     this.session = session;
     this.table = table;
     this.options = options;
     addedRequiredColumns =
-        columns.stream()
-            .limit(options.schema().getColumnCount())
-            .skip(initialColumnCount)
-            .filter(options::refusesNull)
-            .toList();
+        addedColumns.stream().mapToObj(columns::get).filter(options::refusesNull).toList();
   }
 
   /**

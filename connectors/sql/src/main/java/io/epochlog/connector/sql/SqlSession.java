@@ -115,6 +115,11 @@ public interface SqlSession {
    */
   boolean mergesKeys();
 
+  /** Returns whether that table stores some values of the column at {@code columnIndex} as null. */
+  default boolean mayStoreValueAsNull(int columnIndex) {
+    return false;
+  }
+
   /**
    * Returns whether a unique, exclusion or foreign key constraint of that table relates the rows of
    * different keys.

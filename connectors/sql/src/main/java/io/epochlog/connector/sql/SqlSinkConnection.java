@@ -15,8 +15,10 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.QueryPlans;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -236,12 +238,18 @@ public final class SqlSinkConnection implements SinkConnection {
     }
   }
 
-  /** The changes of two spellings of a key do not show which has a column's later value. */
+  /**
+   * The changes of one key in two vnodes do not show which has a column's later value. A value that
+   * is stored as null would displace the last one that is not.
+   */
   @Override
   public boolean requiresEveryRow() {
     return session.hasCrossKeyConstraint()
         || session.findRolledBackRows().isPresent()
-        || (session.mergesKeys() && options.hasLatestValueColumn());
+        || options.hasUnorderedLatestValues(claim)
+        || (options.hasLatestValueColumn()
+            && (session.mergesKeys()
+                || options.streamLatestValueIndexes().anyMatch(session::mayStoreValueAsNull)));
   }
 
   @Override
@@ -332,7 +340,7 @@ public final class SqlSinkConnection implements SinkConnection {
             tables,
             new WriterAssembler(session, opened, options, claim, tables, ownership, keyOrderRules),
             deadLetters,
-            initialColumnCount);
+            findAddedColumns(initialColumnCount));
     if (options.mode() == WriteMode.UPSERT) {
       updatePairer =
           new UpdatePairer(
@@ -341,6 +349,19 @@ public final class SqlSinkConnection implements SinkConnection {
               session.mergesKeys() || session.findRolledBackRows().isPresent());
     }
     return store;
+  }
+
+  /** Returns the columns in which rows from before {@code job add-column} have null. */
+  private BitSet findAddedColumns(int initialColumnCount) {
+    BitSet added =
+        claim
+            .ownershipContext()
+            .map(
+                context -> QueryPlans.findAddedValues(context.job(), context.sink().getConnector()))
+            .orElseGet(BitSet::new);
+    int columnCount = options.schema().getColumnCount();
+    added.set(Math.min(initialColumnCount, columnCount), columnCount);
+    return added;
   }
 
   private int getSubmittedColumnCount() {

@@ -6,6 +6,7 @@ import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MergeFunction;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
@@ -166,7 +167,8 @@ public record SqlSinkOptions(
    * @param inexactKeyColumns the key columns in which the table treats different values as equal
    * @throws SinkException if such values could reach different shards
    */
-  public boolean needsKeyTable(List<ColumnMapping> inexactKeyColumns) throws SinkException {
+  public boolean needsKeyTable(List<ColumnMapping> inexactKeyColumns, SinkClaim claim)
+      throws SinkException {
     boolean mergesKeys = mergesKeys(inexactKeyColumns);
     // A key table has no null keys.
     boolean ordersNullKeys =
@@ -188,7 +190,21 @@ public record SqlSinkOptions(
     }
     return mode == WriteMode.UPSERT
         ? mergesKeys || keyOrder.hasVersion()
-        : mergesKeys && hasLatestValueColumn();
+        : (mergesKeys && hasLatestValueColumn()) || hasUnorderedLatestValues(claim);
+  }
+
+  /**
+   * Returns whether an external job's writers may give one key several vnodes, and nothing checks
+   * that although the table keeps latest values.
+   */
+  boolean hasUnorderedLatestValues(SinkClaim claim) {
+    return hasLatestValueColumn()
+        && !isGrouped
+        && shardCount == 1
+        && claim
+            .ownershipContext()
+            .filter(context -> context.job().getHasUnprovenKeyMapping())
+            .isPresent();
   }
 
   /**

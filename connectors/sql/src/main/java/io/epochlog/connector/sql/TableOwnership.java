@@ -336,12 +336,7 @@ final class TableOwnership {
     fenced.removeIf(writer -> writer.getSinkId().equals(claim.sinkId()));
 
     location.beginRecordTransaction();
-    ProgressFence fence = new ProgressFence(session, connection);
-    for (TableWriter writer : fenced) {
-      if (writer.state() != TableWriter.State.FENCED) {
-        fence.fenceSink(writer.getSinkId(), writer.progressTable());
-      }
-    }
+    ProgressFence fence = fenceWriters(fenced);
     if (!ownRows.equals(readOwnRows())
         || !facts.equals(readFacts(new TableWriters(location, knownSinks)))
         || (decision instanceof KeyTableTakeover.Adopted adopted
@@ -369,6 +364,16 @@ final class TableOwnership {
     }
     connection.setAutoCommit(true);
     return job.isEmpty() || comparesInput || OwnershipChecks.hasAllInput(claim, job.get());
+  }
+
+  private ProgressFence fenceWriters(Set<TableWriter> writers) throws SQLException, SinkException {
+    ProgressFence fence = new ProgressFence(session, connection);
+    for (TableWriter writer : writers) {
+      if (writer.state() != TableWriter.State.FENCED) {
+        fence.fenceSink(writer.getSinkId(), writer.progressTable());
+      }
+    }
+    return fence;
   }
 
   private Map<String, Long> selectAcceptedSequenceSums(

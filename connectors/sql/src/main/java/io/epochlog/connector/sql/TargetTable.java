@@ -54,7 +54,7 @@ final class TargetTable {
       SinkTables tables,
       WriterFactory writerFactory,
       @Nullable DeadLetterTable deadLetters,
-      int initialColumnCount)
+      BitSet addedColumns)
       throws SQLException, SinkException {
     this.session = session;
     this.connection = connection;
@@ -68,7 +68,7 @@ final class TargetTable {
         options.mode() == WriteMode.UPSERT && options.hasFilter()
             ? session.createKeyProbe(options.listKeyColumns(columns))
             : null;
-    policy = new RejectionPolicy(session, options, table, columns, initialColumnCount);
+    policy = new RejectionPolicy(session, options, table, columns, addedColumns);
     statementLimit = session.getStatementLimit();
     rolledBackRows = session.findRolledBackRows();
     int operationIndex = options.schema().getColumnCount() + RowBuffer.OPERATION_INDEX;

@@ -2,15 +2,18 @@ package io.epochlog.connector.sqlite;
 
 import io.epochlog.connector.sql.ColumnMapping;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import org.sqlite.Function;
 
 /**
  * The SQL function {@code NAME(first, second, columnIndex)}. It compares numbers, dates and
- * timestamps by value, where SQLite would compare their text.
+ * timestamps by value, where SQLite would compare their text, and strings by their UTF-8 bytes.
  */
 final class CompareFunction extends Function {
   static final String NAME = "epochlog_compare";
@@ -29,6 +32,10 @@ final class CompareFunction extends Function {
     try {
       result(
           switch (column.source().type().kind()) {
+            case STRING, JSON, UUID ->
+                Arrays.compareUnsigned(
+                    first.getBytes(StandardCharsets.UTF_8),
+                    second.getBytes(StandardCharsets.UTF_8));
             case DATE -> LocalDate.parse(first).compareTo(LocalDate.parse(second));
             case TIMESTAMP ->
                 StoredVersions.parseTimestamp(first)

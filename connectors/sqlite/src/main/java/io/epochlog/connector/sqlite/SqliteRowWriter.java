@@ -14,6 +14,7 @@ import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.SqlSinkOptions;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
@@ -47,6 +48,7 @@ final class SqliteRowWriter implements RowWriter {
   private final SqlSinkOptions options;
   private final SqliteValues[] converters;
   private final ExactAddFunction addFunction;
+  private final boolean storesUtf8;
   private final int rowIdIndex;
   private final int[] floatKeyIndexes;
   private final int groupRowCount;
@@ -76,6 +78,9 @@ final class SqliteRowWriter implements RowWriter {
     this.table = table;
     this.columns = columns;
     this.options = options;
+    storesUtf8 =
+        Statements.queryRows(connection, "PRAGMA encoding", row -> row.getString(1))
+            .contains("UTF-8");
     keyColumns = options.listKeyColumns(columns);
     otherColumnNames =
         SqliteTable.readColumns(connection, table.name()).stream()
@@ -357,7 +362,9 @@ final class SqliteRowWriter implements RowWriter {
 
   private String joinNewValues() {
     return columns.stream()
-        .map(new ValueExpressions(columns, options, /* hasStoredRow= */ false)::buildValue)
+        .map(
+            new ValueExpressions(columns, options, /* hasStoredRow= */ false, storesUtf8)
+                ::buildValue)
         .collect(joining(", "));
   }
 
@@ -390,7 +397,8 @@ final class SqliteRowWriter implements RowWriter {
 
   /** An upsert would check the table's constraints against the delta and not only the sum. */
   private String buildUpdateSql() {
-    ValueExpressions values = new ValueExpressions(columns, options, /* hasStoredRow= */ true);
+    ValueExpressions values =
+        new ValueExpressions(columns, options, /* hasStoredRow= */ true, storesUtf8);
     String assignments =
         columns.stream()
             // An upsert of only key columns assigns those.

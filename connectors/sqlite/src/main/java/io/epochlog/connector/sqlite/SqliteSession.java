@@ -283,7 +283,7 @@ final class SqliteSession implements SqlSession {
             .filter(column -> column.source().type().isVariableWidth())
             .toList();
     mergesKeys = options.mergesKeys(inexactColumns);
-    if (!options.needsKeyTable(inexactColumns)) {
+    if (!options.needsKeyTable(inexactColumns, claim)) {
       return writer;
     }
     Connection opened = requireNonNull(connection);

@@ -10,8 +10,11 @@ import java.util.List;
  * one after those is the row's sign.
  *
  * @param hasStoredRow true for an UPDATE, and false for an INSERT
+ * @param storesUtf8 whether the collation BINARY orders strings as the log does, by their UTF-8
+ *     bytes
  */
-record ValueExpressions(List<ColumnMapping> columns, SqlSinkOptions options, boolean hasStoredRow) {
+record ValueExpressions(
+    List<ColumnMapping> columns, SqlSinkOptions options, boolean hasStoredRow, boolean storesUtf8) {
   String buildValue(ColumnMapping column) {
     if (column.isPreserved() && hasStoredRow) {
       return column.getSqlName();
@@ -76,7 +79,11 @@ record ValueExpressions(List<ColumnMapping> columns, SqlSinkOptions options, boo
         switch (column.source().type().kind()) {
           case BYTES -> value + operator + stored;
           case STRING, JSON, UUID ->
-              "%s %s CAST(%s AS TEXT) COLLATE BINARY".formatted(value, operator, stored);
+              storesUtf8
+                  ? "%s %s CAST(%s AS TEXT) COLLATE BINARY".formatted(value, operator, stored)
+                  : "%s(%s, %s, %d) %s 0"
+                      .formatted(
+                          CompareFunction.NAME, value, stored, columns.indexOf(column), operator);
           default ->
               "iif(typeof(%1$s) = 'text' OR typeof(%3$s) = 'text', %4$s(%1$s, %3$s, %5$d) %2$s 0, %1$s %2$s %3$s)"
                   .formatted(

@@ -1,6 +1,7 @@
 package io.epochlog.connector.sqlite;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.testing.SqlQueryContract;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,5 +26,14 @@ final class SqliteGroupingTest extends SqlQueryContract {
   @Override
   protected List<String> createRestrictedKeyTypes() {
     return List.of("int");
+  }
+
+  @Override
+  protected ConnectorOptions createDatabaseInOtherEncoding() throws SQLException {
+    try (Connection connection = openConnection()) {
+      Statements.executeSql(connection, "PRAGMA encoding = 'UTF-16le'");
+      Statements.executeSql(connection, "CREATE TABLE other (id)");
+    }
+    return getConnectionOptions();
   }
 }

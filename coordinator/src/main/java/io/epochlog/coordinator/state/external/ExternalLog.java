@@ -59,6 +59,9 @@ public final class ExternalLog {
   /** Whether the feature level allows to keep replaced checkpoints, and to end discarded ones. */
   private final boolean tracksCandidates;
 
+  /** Whether the feature level tells a sink of mode increment at once of an unproven mapping. */
+  private final boolean restartsIncrementSinks;
+
   /** Refuses a log that has a source. */
   public ExternalLog(LogState log, ClusterState state) {
     require(
@@ -70,6 +73,7 @@ public final class ExternalLog {
     blobs = state.getBlobs();
     recordsEvidence = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
     tracksCandidates = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
+    restartsIncrementSinks = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
     attempts = log.getAttempts();
     chains = log.getChains();
     reclaimer = new AttemptReclaimer(log, blobs);
@@ -366,6 +370,13 @@ public final class ExternalLog {
     if (isUnproven != wasUnproven) {
       log.setSpec(log.getSpec().toBuilder().setHasUnprovenKeyMapping(isUnproven).build());
       sinks.forEach(sink -> sink.getReaders().endGeneration());
+      log.getSinks().stream()
+          .filter(
+              sink ->
+                  restartsIncrementSinks
+                      && !sinks.contains(sink)
+                      && KeyOrderChecks.hasMode(sink.getSpec(), "increment"))
+          .forEach(sink -> sink.getReaders().endGeneration());
     }
     return changesMapping;
   }
