@@ -36,6 +36,7 @@ import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -77,7 +78,8 @@ public final class LogReader implements AutoCloseable {
   private final VnodeRange vnodes;
   private final SinkTaskId id;
   private final OpenReaderResponse opened;
-  private final Schema schema;
+  private final SinkQuery query;
+  private final PrefetchShare prefetchShare;
   private final QueryEvaluator evaluator;
   private final ReaderSession session;
   private final Semaphore changes = new Semaphore(0);
@@ -94,7 +96,9 @@ public final class LogReader implements AutoCloseable {
   /** Confined to the loop. */
   private boolean wasPaused;
 
-  private LogReader(NodeRuntime runtime, ReaderConfig config) throws InterruptedException {
+  private LogReader(NettyRuntime runtime, ReaderConfig config, PrefetchShare prefetchShare)
+      throws InterruptedException {
+    this.prefetchShare = prefetchShare;
     this.runtime = runtime;
     this.config = config;
     Endpoint endpoint = runtime.createEndpoint("epochlog-reader-" + config.readerIndex());
@@ -134,9 +138,7 @@ public final class LogReader implements AutoCloseable {
             .setFirstVnode(vnodes.start())
             .setWorker(request.getReader())
             .build();
-    SinkQuery query =
-        new SinkQuery(Schemas.fromMessage(opened.getJob().getSchema()), opened.getConnector());
-    schema = query.getOutputSchema();
+    query = new SinkQuery(Schemas.fromMessage(opened.getJob().getSchema()), opened.getConnector());
     evaluator = query.createEvaluator();
     ReaderContext context =
         ReaderContext.create(
@@ -147,6 +149,11 @@ public final class LogReader implements AutoCloseable {
             ReaderOptions.DEFAULT,
             new SegmentSchedule(),
             /* sharedFrameBytes= */ 0);
+    prefetchShare.setListener(
+        byteCount -> {
+          context.memory().limitFrameBytes(byteCount);
+          runtime.limitRetainedBytes(byteCount);
+        });
     session =
         new ReaderSession(
             context, id, opened, query.getInputColumns(), startEpochs, changes::release);
@@ -165,10 +172,12 @@ public final class LogReader implements AutoCloseable {
    *     or is in lost checkpoints
    */
   public static LogReader open(ReaderConfig config) throws InterruptedException {
-    NodeRuntime runtime = new NettyRuntime(config.cluster());
+    NettyRuntime runtime = new NettyRuntime(config.cluster());
+    PrefetchShare prefetchShare = new PrefetchShare();
     try {
-      return new LogReader(runtime, config);
+      return new LogReader(runtime, config, prefetchShare);
     } catch (RuntimeException | InterruptedException e) {
+      prefetchShare.close();
       runtime.close();
       throw e;
     }
@@ -176,6 +185,11 @@ public final class LogReader implements AutoCloseable {
 
   /** Returns the schema that a reader would have, and supersedes no reader. */
   public static Schema fetchSchema(ReaderConfig config) {
+    return fetchQuery(config).getOutputSchema();
+  }
+
+  /** Returns the query that a reader would have, and supersedes no reader. */
+  public static SinkQuery fetchQuery(ReaderConfig config) {
     try (NodeRuntime runtime = new NettyRuntime(config.cluster())) {
       Endpoint endpoint = runtime.createEndpoint("epochlog-reader");
       DescribeConsumerResponse consumer =
@@ -186,14 +200,17 @@ public final class LogReader implements AutoCloseable {
                   config.timeout())
               .getDescribeConsumer();
       return new SinkQuery(
-              Schemas.fromMessage(consumer.getJob().getSchema()), consumer.getConnector())
-          .getOutputSchema();
+          Schemas.fromMessage(consumer.getJob().getSchema()), consumer.getConnector());
     }
   }
 
   /** Returns the columns of the rows: those of the consumer's query, or else of the log. */
   public Schema getSchema() {
-    return schema;
+    return query.getOutputSchema();
+  }
+
+  public SinkQuery getQuery() {
+    return query;
   }
 
   public VnodeRange getVnodes() {
@@ -232,7 +249,20 @@ public final class LogReader implements AutoCloseable {
 
   /** Returns whether the job's input has ended, and its last barrier has been delivered. */
   public boolean hasEnded() {
-    return callOnLoop(session::hasEnded).orElseThrow();
+    return findEndEpoch().isPresent();
+  }
+
+  /**
+   * Returns the epoch at which the job's input has ended, once its barrier has been delivered. A
+   * {@code job update} can continue the input, so parallel readers must compare their results.
+   */
+  public OptionalLong findEndEpoch() {
+    return callOnLoop(session::findEndEpoch).orElseThrow();
+  }
+
+  /** Returns whether the log has later rows, which follow once all readers have committed. */
+  public boolean isWaitingAtOrderBarrier() {
+    return callOnLoop(session::isWaitingAtOrderBarrier).orElseThrow();
   }
 
   /** Returns whether {@code sink pause} has stopped the delivery of rows. */
@@ -291,6 +321,7 @@ public final class LogReader implements AutoCloseable {
   public void close() {
     if (!closed) {
       closed = true;
+      prefetchShare.close();
       CompletableFuture.runAsync(session::close, loop).join();
       runtime.close();
     }

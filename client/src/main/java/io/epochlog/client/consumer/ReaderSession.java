@@ -22,6 +22,7 @@ import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.Arrays;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -152,8 +153,14 @@ public final class ReaderSession {
     return directives.getPaused();
   }
 
-  boolean hasEnded() {
-    return directives.hasFinalEpoch() && barrierEpoch >= directives.getFinalEpoch();
+  OptionalLong findEndEpoch() {
+    return directives.hasFinalEpoch() && barrierEpoch >= directives.getFinalEpoch()
+        ? OptionalLong.of(directives.getFinalEpoch())
+        : OptionalLong.empty();
+  }
+
+  boolean isWaitingAtOrderBarrier() {
+    return log.isHeldAtBarrier() && barrierEpoch >= log.findLastReadableEpoch().orElseThrow();
   }
 
   /** Frees the stream's memory. No step may be running. */

@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.QueryPlan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** What one sink reads of a log, and what it gets. Without a query that is every row. Immutable. */
@@ -40,6 +41,21 @@ public final class SinkQuery {
     return outputSchema;
   }
 
+  /** Returns whether a row that fails the query's filter becomes a delete of its key. */
+  public boolean deletesFilteredKeys() {
+    return sink.getQuery().hasFilter() && sink.getQuery().getDeletesFilteredKeys();
+  }
+
+  /** Returns whether the query's filter can pass one row of a key, and drop a later one. */
+  public boolean maySkipLatestRowOfKey() {
+    return sink.getQuery().hasFilter()
+        && !deletesFilteredKeys()
+        && !logSchema
+            .key()
+            .containsAll(
+                listColumnNames(new ArrayDeque<>(List.of(sink.getQuery().getFilter())), logSchema));
+  }
+
   /** Creates an evaluator with scratch memory of its own. */
   public QueryEvaluator createEvaluator() {
     if (!sink.hasQuery()) {
@@ -66,6 +82,11 @@ public final class SinkQuery {
         pending.add(column.getFilter());
       }
     }
+    return ColumnSelection.selectColumns(logSchema, listColumnNames(pending, logSchema));
+  }
+
+  /** Empties {@code pending}, and returns the log columns that its expressions read. */
+  private static Set<String> listColumnNames(Deque<QueryExpression> pending, Schema logSchema) {
     Set<String> names = new HashSet<>();
     while (!pending.isEmpty()) {
       QueryExpression expression = pending.remove();
@@ -74,6 +95,6 @@ public final class SinkQuery {
       }
       pending.addAll(expression.getOperandsList());
     }
-    return ColumnSelection.selectColumns(logSchema, names);
+    return names;
   }
 }

@@ -31,6 +31,7 @@ public final class ReadMemory {
   private final Map<String, SinkAccounts> accountsBySinkId = new HashMap<>();
   private int sinkTaskCount;
   private long prefetchedBytes;
+  private volatile long maxSinkTaskFrameBytes = MAX_SINK_TASK_FRAME_BYTES;
 
   /** Creates the memory of a worker without sink tasks. */
   public ReadMemory(EventLoop loop, MemoryBudget.ReadPart budget) {
@@ -83,7 +84,12 @@ public final class ReadMemory {
 
   /** Returns the bytes of block frames that each sink task may hold. */
   long getFrameLimitBytes() {
-    return Math.min(budget.frameBytes() / Math.max(1, sinkTaskCount), MAX_SINK_TASK_FRAME_BYTES);
+    return Math.min(budget.frameBytes() / Math.max(1, sinkTaskCount), maxSinkTaskFrameBytes);
+  }
+
+  /** Limits the frames of each sink task, for memory that other budgets share. Thread-safe. */
+  public void limitFrameBytes(long byteCount) {
+    maxSinkTaskFrameBytes = Math.min(byteCount, MAX_SINK_TASK_FRAME_BYTES);
   }
 
   /** Accounts for frames within the shares. */

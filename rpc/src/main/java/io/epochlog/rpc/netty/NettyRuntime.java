@@ -26,6 +26,7 @@ public final class NettyRuntime implements NodeRuntime {
   private final @Nullable TlsContexts tls;
   private final SecureRandom seeds = new SecureRandom();
   private final Set<Endpoint> endpoints = ConcurrentHashMap.newKeySet();
+  private final Set<RecyclingAllocator> endpointAllocators = ConcurrentHashMap.newKeySet();
   private final Set<TaskExecutor> executors = ConcurrentHashMap.newKeySet();
 
   /**
@@ -77,10 +78,17 @@ public final class NettyRuntime implements NodeRuntime {
             ioEndpoints,
             closed -> {
               endpoints.remove(closed);
+              endpointAllocators.remove(allocator);
               allocator.stopRecycling();
             });
     endpoints.add(endpoint);
+    endpointAllocators.add(allocator);
     return endpoint;
+  }
+
+  /** Makes each open endpoint free its idle buffers while it has over {@code byteCount} bytes. */
+  public void limitRetainedBytes(long byteCount) {
+    endpointAllocators.forEach(allocator -> allocator.limitRetainedBytes(byteCount));
   }
 
   @Override

@@ -53,9 +53,14 @@ final class RecyclingAllocator extends AbstractByteBufAllocator {
   }
 
   /** Frees the idle regions, and from now on each region that returns. */
-  synchronized void stopRecycling() {
-    maxRetainedBytes = 0;
-    freeIdleRegions(0);
+  void stopRecycling() {
+    limitRetainedBytes(0);
+  }
+
+  /** Replaces the constructor's {@code maxRetainedBytes}. */
+  synchronized void limitRetainedBytes(long byteCount) {
+    maxRetainedBytes = byteCount;
+    freeIdleRegions(byteCount);
   }
 
   @Override

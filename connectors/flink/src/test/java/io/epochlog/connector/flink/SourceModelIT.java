@@ -11,6 +11,8 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.connector.flink.source.EpochlogSource;
 import io.epochlog.core.row.Operation;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,12 +20,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.MapFunction;
+import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
@@ -95,6 +101,55 @@ class SourceModelIT {
         .hasStackTraceContaining("Restore the newest checkpoint or savepoint");
   }
 
+  /** Subtask 0 is still in the first file when the other has read all that the job had. */
+  @Test
+  void allSubtasksReadTheInputThatAnUpdateAddsToAFinishedJob() throws Exception {
+    fixture = new LogFixture();
+    jobName = "files";
+    Path directory = Files.createDirectory(fixture.getDirectory().resolve("input"));
+    writeFile(directory.resolve("1.json"), 0);
+    fixture.submitJobFile(
+        Files.writeString(
+            fixture.getDirectory().resolve("files.yaml"),
+            """
+            name: files
+            parallelism: 1
+            vnodes: 256
+            backlog_cap: 1GiB
+            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]}
+            source: {type: file, path: '%s/*.json'}
+            sinks: [{name: reader, type: consumer}]
+            """
+                .formatted(directory)));
+    fixture.waitForJob(jobName, status -> status.getSavedRows() == KEY_COUNT);
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(2, configuration);
+    environment
+        .fromSource(createSource(), WatermarkStrategy.noWatermarks(), "log")
+        .map(new FirstSubtaskGate())
+        .sinkTo(new DiscardingSink<>());
+    JobClient job = environment.executeAsync();
+    await().atMost(Duration.ofMinutes(2)).until(() -> !FirstSubtaskGate.SEEN_IDS.isEmpty());
+
+    writeFile(directory.resolve("2.json"), KEY_COUNT);
+    fixture.updateJob(jobName, "1GiB", "2GiB");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> FirstSubtaskGate.SEEN_IDS.stream().anyMatch(id -> id >= KEY_COUNT));
+    FirstSubtaskGate.OPENING.countDown();
+    job.getJobExecutionResult().get();
+
+    assertThat(FirstSubtaskGate.SEEN_IDS).hasSize(2 * KEY_COUNT);
+  }
+
+  private static void writeFile(Path file, int firstId) throws IOException {
+    Files.write(
+        file,
+        IntStream.range(firstId, firstId + KEY_COUNT)
+            .mapToObj("{\"id\": %d, \"total\": 1}"::formatted)
+            .toList());
+  }
+
   /** A row's total counts the rows of its key, or is 0 in a row that the consumer filters out. */
   private Map<Long, Long> writeEpochs(Random random) throws InterruptedException {
     Map<Long, Long> counts = new HashMap<>();
@@ -120,21 +175,23 @@ class SourceModelIT {
   private JobClient startJob(int parallelism) throws Exception {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(parallelism, configuration);
-    EpochlogSource<long[]> source =
-        new EpochlogSource<>(
-            fixture.getConsumerConfigFile(),
-            jobName,
-            "reader",
-            PrimitiveArrayTypeInfo.LONG_PRIMITIVE_ARRAY_TYPE_INFO,
-            (rows, index) ->
-                new long[] {rows.getColumn(0).getLong(index), rows.getColumn(1).getLong(index)});
     environment
-        .fromSource(source, WatermarkStrategy.noWatermarks(), "log")
+        .fromSource(createSource(), WatermarkStrategy.noWatermarks(), "log")
         .uid("source")
         .map(new CountCheck())
         .uid("check")
         .sinkTo(new DiscardingSink<>());
     return environment.executeAsync();
+  }
+
+  private EpochlogSource<long[]> createSource() {
+    return new EpochlogSource<>(
+        fixture.getConsumerConfigFile(),
+        jobName,
+        "reader",
+        PrimitiveArrayTypeInfo.LONG_PRIMITIVE_ARRAY_TYPE_INFO,
+        (rows, index) ->
+            new long[] {rows.getColumn(0).getLong(index), rows.getColumn(1).getLong(index)});
   }
 
   private static long getSeenRowCount() {
@@ -150,6 +207,21 @@ class SourceModelIT {
                 result.isDone()
                     || getSeenRowCount() >= Math.min(rowCount, EPOCH_COUNT * ROWS_PER_EPOCH));
     assertThat(result.getNow(null)).isNull();
+  }
+
+  private static final class FirstSubtaskGate extends RichMapFunction<long[], Long> {
+    static final CountDownLatch OPENING = new CountDownLatch(1);
+    static final Set<Long> SEEN_IDS = ConcurrentHashMap.newKeySet();
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public Long map(long[] row) throws InterruptedException {
+      if (getRuntimeContext().getTaskInfo().getIndexOfThisSubtask() == 0) {
+        OPENING.await();
+      }
+      SEEN_IDS.add(row[0]);
+      return row[0];
+    }
   }
 
   /** Ends the job at a row that is missing, repeated or out of order. */

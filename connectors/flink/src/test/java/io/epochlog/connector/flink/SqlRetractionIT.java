@@ -130,6 +130,11 @@ class SqlRetractionIT {
 
     assertThat(readCurrentRows())
         .containsExactlyInAnyOrder("[2, 50, 1]", "[3, 30, 2]", "[1, 10, 3]");
+    assertThat(readLog())
+        .filteredOn(change -> change.contains("[4,"))
+        .last()
+        .asString()
+        .startsWith("-D");
   }
 
   @Test

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** {@code SELECT} from a table of the SQL connector, which the SQL sink has written. */
-@Timeout(300)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Tag("oldest-flink")
 class SqlSourceIT {
   private static final String COLUMNS = "id BIGINT, total BIGINT";
@@ -185,6 +185,46 @@ class SqlSourceIT {
     assertThat(windows).map(row -> row.getField(0)).containsOnly((long) keyCount);
   }
 
+  @Test
+  void consumerFilterMustSuitTheChangelogMode() throws Exception {
+    String retract = ", 'scan.changelog-mode' = 'retract'";
+    submitJob(KEYED_SCHEMA, ", query: SELECT * FROM log WHERE id > 0");
+    createSource(KEYED_COLUMNS, "").explainSql("SELECT * FROM t");
+
+    submitJob(KEYED_SCHEMA, ", query: SELECT * FROM log WHERE total > 0");
+    assertThatThrownBy(() -> createSource(KEYED_COLUMNS, "").explainSql("SELECT * FROM t"))
+        .hasStackTraceContaining("set filtered_rows: delete");
+
+    fixture.updateJob(jobName, "total > 0", "total > 0, filtered_rows: delete");
+    writeEpochs(
+        writer -> {
+          writer.writeRow(Operation.INSERT, row -> row.setLong(0, 7).setLong(1, 1));
+          writer.writeRow(Operation.INSERT, row -> row.setLong(0, 7).setLong(1, 0));
+        });
+    assertThat(collectRows(createSource(KEYED_COLUMNS, ""), "SELECT * FROM t", 2))
+        .map(Row::toString)
+        .containsExactly("+I[7, 1]", "-D[7, 1]");
+    assertThatThrownBy(() -> createSource(KEYED_COLUMNS, retract).explainSql("SELECT * FROM t"))
+        .hasStackTraceContaining("set filtered_rows: skip");
+  }
+
+  /** The second insert starts without state, which adds an order barrier. */
+  @Test
+  void parallelSourceWithoutCheckpointsFailsAtAnOrderBarrier() throws Exception {
+    submitJob(KEYED_SCHEMA);
+    for (int run = 0; run < 2; run++) {
+      createTable(COLUMNS, fixture.getConfigFile(), ", 'sink.start-without-state' = 'true'")
+          .executeSql("INSERT INTO t VALUES (7, 1)")
+          .await();
+    }
+    TableEnvironment tables = createSource(COLUMNS, "");
+
+    assertThatThrownBy(() -> collectRows(tables, "SELECT * FROM t", 2))
+        .hasStackTraceContaining("enable checkpoints, or set the source's parallelism to 1");
+    tables.getConfig().set("parallelism.default", "1");
+    assertThat(collectRows(tables, "SELECT * FROM t", 2)).hasSize(2);
+  }
+
   private interface EpochWriter {
     void writeRows(LogWriter writer) throws InterruptedException;
   }
@@ -204,14 +244,18 @@ class SqlSourceIT {
   }
 
   private void submitJob(String schema) throws IOException {
+    submitJob(schema, "");
+  }
+
+  private void submitJob(String schema, String consumerOptions) throws IOException {
     jobName =
         fixture.submitJob(
             "1GiB",
             """
             schema: {%s}
-            sinks: [{name: local, type: sqlite, path: %s.db, table: t}, {name: reader, type: consumer}]
+            sinks: [{name: local, type: sqlite, path: %s.db, table: t}, {name: reader, type: consumer%s}]
             """
-                .formatted(schema, fixture.getNextJobName()));
+                .formatted(schema, fixture.getNextJobName(), consumerOptions));
   }
 
   private TableEnvironment createSource(String columns, String options) {

@@ -19,6 +19,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   /** Only from completed checkpoints. Entries may overlap, and the newest counts for a vnode. */
   private final Set<ReadProgress> restored;
 
+  private final EndAgreement end;
   private final Set<Integer> reportedSubtasks = new HashSet<>();
   private final Set<Integer> waitingSubtasks = new HashSet<>();
   private final Set<Integer> answeredSubtasks = new HashSet<>();
@@ -32,10 +33,19 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   ProgressEnumerator(SplitEnumeratorContext<ReadProgress> context, List<ReadProgress> stored) {
     this.context = context;
     restored = new LinkedHashSet<>(stored);
+    end = new EndAgreement(context.currentParallelism(), this::sendEndEvent);
   }
 
   @Override
   public void handleSourceEvent(int subtask, SourceEvent event) {
+    if (event instanceof EndEvent endEvent) {
+      end.handleEvent(subtask, endEvent);
+      return;
+    }
+    end.startSubtask(subtask);
+    if (CheckpointsDisabled.appliesTo(context)) {
+      context.sendEventToSourceReader(subtask, new CheckpointsDisabled());
+    }
     if (isDistributed) {
       context.sendEventToSourceReader(subtask, event);
       return;
@@ -55,6 +65,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   /** Flink calls this when it restarts a subtask, which has lost its answer and reports again. */
   @Override
   public void addSplitsBack(List<ReadProgress> splits, int subtask) {
+    end.resetSubtask(subtask);
     waitingSubtasks.remove(subtask);
     answeredSubtasks.remove(subtask);
     distributedCheckpointId = Long.MAX_VALUE;
@@ -86,4 +97,11 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
 
   @Override
   public void close() {}
+
+  /** A subtask that has failed gets the decision at its next start. */
+  private void sendEndEvent(int subtask, EndEvent event) {
+    if (context.registeredReaders().containsKey(subtask)) {
+      context.sendEventToSourceReader(subtask, event);
+    }
+  }
 }

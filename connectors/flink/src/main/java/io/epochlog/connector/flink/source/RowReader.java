@@ -1,5 +1,6 @@
 package io.epochlog.connector.flink.source;
 
+import io.epochlog.client.query.SinkQuery;
 import io.epochlog.core.row.RowBatch;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
@@ -9,4 +10,7 @@ import org.jspecify.annotations.Nullable;
 public interface RowReader<T> extends Serializable {
   /** Returns a record that does not refer to {@code rows}, or null to skip the row. */
   @Nullable T readRecord(RowBatch rows, int rowIndex);
+
+  /** Throws if the records would be wrong under the consumer's query. Precedes the first row. */
+  default void verifyQuery(SinkQuery query) {}
 }

@@ -53,6 +53,8 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
           new ThreadFactoryBuilder().setNameFormat("epochlog-fetch").setDaemon(true).build());
   private volatile CompletableFuture<Void> availability = new CompletableFuture<>();
   private volatile @Nullable LogReader reader;
+  private volatile boolean hasCheckpoints = true;
+  private final SubtaskEnd end = new SubtaskEnd(this::sendEndEvent);
 
   // The remaining fields are confined to the task thread.
   private final NavigableMap<Long, Barrier> barriersByCheckpointId = new TreeMap<>();
@@ -96,9 +98,15 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   @Override
   public void handleSourceEvents(SourceEvent event) {
-    restored = ((ProgressList) event).entries();
-    List<String> positions = restored.stream().map(ReadProgress::position).toList();
-    fetchThread.execute(() -> fetchRows(positions));
+    if (event instanceof EndEvent endEvent) {
+      end.handleEvent(endEvent);
+    } else if (event instanceof CheckpointsDisabled) {
+      hasCheckpoints = false;
+    } else {
+      restored = ((ProgressList) event).entries();
+      List<String> positions = restored.stream().map(ReadProgress::position).toList();
+      fetchThread.execute(() -> fetchRows(positions));
+    }
   }
 
   @Override
@@ -158,6 +166,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     try {
       LogReader open = openReader(positions);
       reader = open;
+      verifyQuery(open);
       addStep(
           output -> {
             verifyRestoredRows(open);
@@ -168,28 +177,13 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
             restored = List.of();
             return true;
           });
-      LogReader.Handler handler =
-          new LogReader.Handler() {
-            @Override
-            public void handleRows(RowBatch rows) {
-              for (int from = 0; from < rows.getRowCount(); from += MAX_CHUNK_ROW_COUNT) {
-                addStep(
-                    new Chunk(
-                        rows, from, Math.min(from + MAX_CHUNK_ROW_COUNT, rows.getRowCount())));
-              }
-            }
-
-            @Override
-            public void handleBarrier(Barrier barrier) {
-              addAction(
-                  () -> {
-                    requireNonNull(emitter).endEpoch();
-                    lastBarrier = barrier;
-                  });
-            }
-          };
-      while (!fetchThread.isShutdown() && !open.hasEnded()) {
-        open.pollRows(POLL_TIMEOUT, handler);
+      LogReader.Handler handler = new StepCreator();
+      end.admitBarrier(open.getStart().getEpoch());
+      while (!fetchThread.isShutdown() && !end.hasEnded()) {
+        open.findEndEpoch().ifPresent(end::proposeEnd);
+        if (!open.pollRows(POLL_TIMEOUT, handler) && !hasCheckpoints) {
+          verifyNoWaitForCommit(open);
+        }
       }
       addAction(() -> hasEnded = true);
     } catch (InterruptedException closing) {
@@ -211,6 +205,29 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
               "the source cannot read consumer %s: %s. Restore the newest checkpoint or savepoint, and give each source its own consumer"
                   .formatted(config.consumerName(), refusal.getMessage())));
     }
+  }
+
+  /** The consumer's query may have changed since the job was planned. */
+  private void verifyQuery(LogReader open) {
+    try {
+      rowReader.verifyQuery(open.getQuery());
+    } catch (RuntimeException refusal) {
+      throw new SuppressRestartsException(refusal);
+    }
+  }
+
+  private void verifyNoWaitForCommit(LogReader open) {
+    if (open.isWaitingAtOrderBarrier()) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "keys may change their vnodes at this point of the log, so the subtasks of consumer %s continue only once all have committed it, which takes a checkpoint; enable checkpoints, or set the source's parallelism to 1"
+                  .formatted(config.consumerName())));
+    }
+  }
+
+  /** The event follows the rows that are queued. */
+  private void sendEndEvent(EndEvent event) {
+    addAction(() -> context.sendSourceEventToCoordinator(event));
   }
 
   private void verifyRestoredRows(LogReader open) {
@@ -244,6 +261,29 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
       }
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Queues what the fetch thread reads, up to the end that the subtasks have agreed on. */
+  private final class StepCreator implements LogReader.Handler {
+    @Override
+    public void handleRows(RowBatch rows) {
+      if (end.admitRows(rows.getEpoch().value())) {
+        for (int from = 0; from < rows.getRowCount(); from += MAX_CHUNK_ROW_COUNT) {
+          addStep(new Chunk(rows, from, Math.min(from + MAX_CHUNK_ROW_COUNT, rows.getRowCount())));
+        }
+      }
+    }
+
+    @Override
+    public void handleBarrier(Barrier barrier) {
+      if (end.admitBarrier(barrier.getEpoch())) {
+        addAction(
+            () -> {
+              requireNonNull(emitter).endEpoch();
+              lastBarrier = barrier;
+            });
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package io.epochlog.connector.flink.table;
 
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.query.SinkQuery;
 import io.epochlog.connector.flink.LogAddress;
 import io.epochlog.core.schema.Schema;
 import java.time.Duration;
@@ -97,9 +98,10 @@ public final class EpochlogTableFactory
                 () ->
                     new ValidationException(
                         "to read this table, set 'consumer' to the name of a sink of type consumer"));
-    Schema schema =
-        LogReader.fetchSchema(
+    SinkQuery query =
+        LogReader.fetchQuery(
             new LogAddress(options.get(CONFIG), options.get(JOB)).createReaderConfig(consumerName));
+    Schema schema = query.getOutputSchema();
     List<TableColumn> columns =
         TableColumn.matchColumns(getRowType(context), schema, TableColumn.Direction.READ);
     List<String> primaryKey = getPrimaryKey(context);
@@ -115,6 +117,7 @@ public final class EpochlogTableFactory
                     ? EpochlogTableSource.Mode.APPEND
                     : EpochlogTableSource.Mode.UPSERT);
     TableReader reader = new TableReader(columns, key, mode);
+    reader.verifyQuery(query);
     return options.get(PLAN_VERSION) == PlanVersion.V0_4
         ? new EpochlogTableSource(options, getRowType(context), reader)
         : new WatermarkedTableSource(options, getRowType(context), reader);

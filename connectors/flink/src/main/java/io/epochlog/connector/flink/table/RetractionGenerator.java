@@ -168,7 +168,12 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   private void emitPendingRetractions(int retainedCount) {
     Iterator<RowData> retractions = pendingRetractionsByKey.values().iterator();
     while (pendingRetractionsByKey.size() > retainedCount) {
-      emitRecord(retractions.next());
+      RowData retraction = retractions.next();
+      if (hasLateRetractions) {
+        // A Top-N emits all moves of one change together, so this key was displaced.
+        retraction.setRowKind(RowKind.DELETE);
+      }
+      emitRecord(retraction);
       retractions.remove();
     }
   }

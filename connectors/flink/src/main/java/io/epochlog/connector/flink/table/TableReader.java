@@ -2,11 +2,13 @@ package io.epochlog.connector.flink.table;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochlog.client.query.SinkQuery;
 import io.epochlog.connector.flink.source.RowReader;
 import io.epochlog.connector.flink.source.UpdateResolver;
 import io.epochlog.connector.flink.table.EpochlogTableSource.Mode;
 import io.epochlog.core.row.RowBatch;
 import java.util.List;
+import org.apache.flink.table.api.ValidationException;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.types.RowKind;
@@ -19,6 +21,18 @@ import org.jspecify.annotations.Nullable;
  */
 record TableReader(List<TableColumn> columns, TableKey key, Mode mode)
     implements RowReader<RowData>, UpdateResolver<RowData> {
+  @Override
+  public void verifyQuery(SinkQuery query) {
+    if (mode == Mode.UPSERT && query.maySkipLatestRowOfKey()) {
+      throw new ValidationException(
+          "the consumer's query skips rows, so a table in upsert mode would keep the earlier row of their keys; set filtered_rows: delete for the consumer in the job file, or filter only in Flink");
+    }
+    if (mode == Mode.RETRACT && query.deletesFilteredKeys()) {
+      throw new ValidationException(
+          "the consumer's query turns filtered rows into deletes, which a table in retract mode would subtract although they were never added; set filtered_rows: skip for the consumer in the job file, or read it in upsert mode");
+    }
+  }
+
   @Override
   public RowData readRecord(RowBatch rows, int rowIndex) {
     RowKind kind =
