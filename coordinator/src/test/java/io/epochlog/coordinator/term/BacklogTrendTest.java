@@ -28,7 +28,7 @@ class BacklogTrendTest {
   @Test
   void showsNoGrowthBetweenTheCommitsOfAHealthySink() {
     for (int second = 0; second < 2000; second++) {
-      recordBacklog(second, second % 11 * INGEST_BYTES, 10);
+      recordBacklog(second, (long) INGEST_BYTES * (second % 11), 10);
       assertThat(computeGrowth(10)).isZero();
     }
   }
@@ -36,7 +36,7 @@ class BacklogTrendTest {
   @Test
   void showsNoGrowthDuringAndAfterACatchUp() {
     for (int second = 0; second < 600; second++) {
-      recordBacklog(second, Math.max(0, 100 - Math.abs(second - 100)) * INGEST_BYTES, 1);
+      recordBacklog(second, (long) INGEST_BYTES * Math.max(0, 100 - Math.abs(second - 100)), 1);
       if (second >= 105) {
         assertThat(computeGrowth(0)).isZero();
       }
