@@ -25,6 +25,9 @@ import redis.clients.jedis.Jedis;
  */
 record SuccessionCheck(
     ValkeyOptions options, SinkClaim claim, boolean wasAccepted, Consumer<String> stepListener) {
+  /** The field of a progress hash that replaces one which the server has lost entirely. */
+  private static final String LOST_FIELD = "lost_first_claim";
+
   /**
    * Stops a new sink that lists a server as another shard than the job's previous sink did. A
    * server without keys does not show that the others do, so a new list of addresses is read in
@@ -59,15 +62,25 @@ record SuccessionCheck(
   /**
    * Lowers the starting position of a replacement to the progress that the server has of the
    * replaced sinks. The log then treats their lost rows like those of the sink itself.
+   *
+   * @param hasProgress whether the server has this sink's progress for any vnode
    */
-  List<VnodeProgress> limitStart(Jedis client, List<VnodeProgress> start) throws SinkException {
+  List<VnodeProgress> limitStart(Jedis client, List<VnodeProgress> start, boolean hasProgress)
+      throws SinkException {
     List<PredecessorSink> replaced =
         claim.predecessors().stream()
             .takeWhile(sink -> sink.kind().isReplaced() && hasSamePrefix(sink))
             .toList();
-    if (replaced.isEmpty()
-        || start.stream().allMatch(VnodeProgress::isMissing)
-        || (!wasAccepted && getContext().adoption().getRowsMoved())) {
+    if (replaced.isEmpty() || start.stream().allMatch(VnodeProgress::isMissing)) {
+      return start;
+    }
+    // The log accepts a shard's sink tasks one by one, so an acceptance alone shows no loss.
+    String ownKey = options.keySpace().formatProgressKey(claim.sinkId().toString());
+    if (wasAccepted && !hasProgress) {
+      client.hset(ownKey, LOST_FIELD, "");
+    }
+    boolean isFirstClaimLost = client.hexists(ownKey, LOST_FIELD);
+    if (!isFirstClaimLost && getContext().adoption().getRowsMoved()) {
       return start;
     }
     // A missing entry has a negative sequence.
@@ -81,7 +94,9 @@ record SuccessionCheck(
       }
     }
     long missingSequence =
-        Collections.min(sequences) < 0 && isExpectedInServer(replaced) ? 0 : Long.MAX_VALUE;
+        Collections.min(sequences) < 0 && isExpectedInServer(replaced, isFirstClaimLost)
+            ? 0
+            : Long.MAX_VALUE;
     sequences.replaceAll(sequence -> sequence < 0 ? missingSequence : sequence);
     List<VnodeProgress> limited = new ArrayList<>();
     for (int index = 0; index < start.size(); index++) {
@@ -96,8 +111,9 @@ record SuccessionCheck(
    * A replacement may start in empty servers with a new list of addresses. Once its own first claim
    * is lost too, nothing shows that it did.
    */
-  private boolean isExpectedInServer(List<PredecessorSink> replaced) throws SinkException {
-    if (!wasAccepted && !hasSameAddresses(replaced.getFirst())) {
+  private boolean isExpectedInServer(List<PredecessorSink> replaced, boolean isFirstClaimLost)
+      throws SinkException {
+    if (!isFirstClaimLost && !hasSameAddresses(replaced.getFirst())) {
       return false;
     }
     List<String> replacedIds = replaced.stream().map(sink -> sink.sinkId().toString()).toList();

@@ -280,7 +280,7 @@ final class ValkeyConnection implements SinkConnection {
           .registerSink();
     }
     CountLayouts.registerLayouts(client, options);
-    return succession.limitStart(client, initial);
+    return succession.limitStart(client, initial, hasProgress);
   }
 
   private void addChanges(int rowCount, IntFunction<Change> changeByRow) throws SinkException {

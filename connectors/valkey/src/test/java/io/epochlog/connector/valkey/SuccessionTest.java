@@ -9,6 +9,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
@@ -174,6 +176,23 @@ class SuccessionTest extends ValkeyFixture {
     job.replaceSink(createShardedOptions(1), ReplacementKind.REPLACED);
 
     assertThat(claimFromSequence(job, StoreIdentity.UNKNOWN, 1)).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void treatsALateSinkTaskInANewServerLikeTheFirst(boolean areRowsMoved, boolean isLost)
+      throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 1).commitRows();
+    job.replaceSink(createShardedOptions(1), ReplacementKind.REPLACED);
+    if (areRowsMoved) {
+      job.declareRowsMoved();
+    }
+    SinkDriver first = job.createDriver(0, new VnodeRange(2, 4));
+    first.getConnection().setRecordedStore(isLost ? ACCEPTED_STORE : StoreIdentity.UNKNOWN);
+    claimVnodes(first);
+
+    assertThat(claimFromSequence(job, ACCEPTED_STORE, 1)).isEqualTo(isLost ? 0 : 1);
   }
 
   @Test
