@@ -10,6 +10,6 @@
 
 **Rejected.** Declaring `KEY_ORDER` for these sinks misses the stored ones, and refuses ordinary sources. A sharded `append` sink still does not wait, because one unavailable shard would stall all.
 
-**Cost.** The tasks of an unsharded `append` sink meet at each barrier, so a stopped task holds the others there. Parallel readers that never commit wait forever. One optional field in `PollLogRequest`. Throughput was not measured; barriers are rare.
+**Cost.** The tasks of an unsharded `append` sink meet at each barrier, so a stopped task holds the others there. Parallel readers that never commit wait forever. One optional field in `PollLogRequest`. Barriers were taken to be rare, which is [wrong for applications without state](barriers-slow-append-sink.md).
 
 **Test.** `OrderBarrierTest`; the scenarios `order-barriers` and `consumer-barriers`, with three planted faults.

@@ -8,19 +8,26 @@ import io.epochlog.coordinator.state.VnodeCounters;
 import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.OpenReaderRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportReaderRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +77,34 @@ class OrderBarrierTest {
     commitFirstEpoch(second);
 
     assertThat(pollLog(first, 0).getLastReadableEpoch()).isEqualTo(headEpoch);
+  }
+
+  @Test
+  void sinkTasksPassTheBarrierWithoutWaitingForATimer() {
+    createLog(sink -> sink);
+    List<CompletableFuture<Response>> polls = new ArrayList<>();
+    for (String workerId : List.of("worker-0", "worker-1")) {
+      for (ReaderAssignment task : coordinator.getAssignments(workerId).getReadersList()) {
+        SinkTaskId id = ScriptedCoordinator.getSinkTaskId(workerId, task);
+        polls.add(
+            coordinator.sendRequest(
+                Request.newBuilder()
+                    .setPollLog(PollLogRequest.newBuilder().setSinkTask(id).setAfterEpoch(1))));
+        coordinator.sendRequest(
+            SinkTaskMessages.createReportRequest(
+                ReportSinkTaskRequest.newBuilder()
+                    .setSinkTask(id)
+                    .setTruncation(
+                        createFirstPoints(
+                            VnodeRanges.fromMessage(task.getTruncation().getVnodes())))));
+      }
+    }
+
+    coordinator.runFor(Duration.ofMillis(5));
+
+    assertThat(polls)
+        .isNotEmpty()
+        .allMatch(poll -> poll.isDone() && poll.join().getPollLog().getThroughEpoch() == headEpoch);
   }
 
   /** Its predecessor had all vnodes, and has stored a position without committing it. */
@@ -160,15 +195,18 @@ class OrderBarrierTest {
     return coordinator.call(Request.newBuilder().setPollLog(poll)).getPollLog();
   }
 
-  private void commitFirstEpoch(SinkTaskId reader) {
-    VnodeRange vnodes = new VnodeRange(reader.getFirstVnode(), reader.getFirstVnode() + 4);
+  private TruncationPoints.Builder createFirstPoints(VnodeRange vnodes) {
     VnodeCounters saved = coordinator.getState().getJob("job").getSaved();
+    return TruncationPoints.newBuilder()
+        .setVnodes(VnodeRanges.toMessage(vnodes))
+        .addAllEpochs(Collections.nCopies(vnodes.getSize(), 1L))
+        .addAllNextSequences(saved.getSequences(vnodes))
+        .addAllStoredBytes(saved.getStoredByteCounts(vnodes));
+  }
+
+  private void commitFirstEpoch(SinkTaskId reader) {
     TruncationPoints.Builder points =
-        TruncationPoints.newBuilder()
-            .setVnodes(VnodeRanges.toMessage(vnodes))
-            .addAllEpochs(Collections.nCopies(4, 1L))
-            .addAllNextSequences(saved.getSequences(vnodes))
-            .addAllStoredBytes(saved.getStoredByteCounts(vnodes));
+        createFirstPoints(new VnodeRange(reader.getFirstVnode(), reader.getFirstVnode() + 4));
     coordinator.call(
         Request.newBuilder()
             .setReportReader(

@@ -291,7 +291,8 @@ final class JobController implements DiskController.Job {
         sink.getId().toString(),
         _ ->
             new SinkEntry(
-                new ReaderController(term, log, sink, workers, backgroundCommands, readBudget),
+                new ReaderController(
+                    term, log, sink, workers, backgroundCommands, readBudget, locator),
                 new RateMeter()));
   }
 

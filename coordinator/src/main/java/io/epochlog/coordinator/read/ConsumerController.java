@@ -46,6 +46,7 @@ public final class ConsumerController {
   private final LogState log;
   private final SinkState sink;
   private final CommandQueue commands;
+  private final TruncationQueue truncations;
   private final ReadBudgetScheduler readBudget;
   private final Map<WorkerIdentity, Long> lastReportActiveNanos = new HashMap<>();
 
@@ -58,11 +59,13 @@ public final class ConsumerController {
       LogState log,
       SinkState sink,
       CommandQueue commands,
+      TruncationQueue truncations,
       ReadBudgetScheduler readBudget) {
     this.term = term;
     this.log = log;
     this.sink = sink;
     this.commands = commands;
+    this.truncations = truncations;
     this.readBudget = readBudget;
   }
 
@@ -108,8 +111,8 @@ public final class ConsumerController {
             .setGeneration(report.getSinkTask().getGeneration())
             .setPoints(report.getCommit())
             .setRetainRows(true);
-    return commands
-        .submitBatched(Command.newBuilder().setTruncate(truncation))
+    return truncations
+        .submitTruncation(truncation.build(), /* isUrgent= */ true)
         .thenApply(_ -> createDirectives());
   }
 

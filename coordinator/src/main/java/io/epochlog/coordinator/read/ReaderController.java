@@ -79,6 +79,7 @@ public final class ReaderController {
   private final SinkState sink;
   private final WorkerRegistry workers;
   private final CommandQueue backgroundCommands;
+  private final TruncationQueue truncations;
   private final ClaimRecorder claims;
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
@@ -106,7 +107,8 @@ public final class ReaderController {
       SinkState sink,
       WorkerRegistry workers,
       CommandQueue backgroundCommands,
-      ReadBudgetScheduler readBudget) {
+      ReadBudgetScheduler readBudget,
+      LogLocator locator) {
     this.term = term;
     this.log = log;
     this.sink = sink;
@@ -123,7 +125,8 @@ public final class ReaderController {
             workers.getSinkTaskMemoryShares(),
             workers.getConnectionShares(),
             readBudget);
-    consumer = new ConsumerController(term, log, sink, backgroundCommands, readBudget);
+    truncations = new TruncationQueue(log, sink, backgroundCommands, locator::announceCheckpoint);
+    consumer = new ConsumerController(term, log, sink, backgroundCommands, truncations, readBudget);
     adoptPlan(/* tracksStart= */ false);
   }
 
@@ -421,7 +424,7 @@ public final class ReaderController {
       ReportSinkTaskRequest report) {
     SinkTaskSession sinkTask = getSinkTask(report.getSinkTask());
     scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
-    sinkTask.recordReport(report, backgroundCommands);
+    sinkTask.recordReport(report, truncations);
     if (!sink.getSpec().getCoordinated()) {
       retention.recordConfirmation(
           sinkTask.getRange(), report.getConfirmedTimeMs(), report.getHostUnreachable());

@@ -9,11 +9,9 @@ import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.coordinator.plan.PlannedSinkTask;
 import io.epochlog.coordinator.proto.ActorGroup;
-import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
-import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.ActorId;
@@ -262,7 +260,7 @@ final class SinkTaskSession {
     return report.getTruncation().getEpochsList().stream().mapToLong(Long::longValue).sum();
   }
 
-  void recordReport(ReportSinkTaskRequest report, CommandQueue commands) {
+  void recordReport(ReportSinkTaskRequest report, TruncationQueue truncations) {
     requireNoLaterReport(
         lastSentAtNanos.isEmpty() || report.getSentAtNanos() - lastSentAtNanos.getAsLong() >= 0);
     lastClaim = report.hasClaim() ? report.getClaim() : null;
@@ -299,20 +297,20 @@ final class SinkTaskSession {
               .setPoints(report.getTruncation())
               .setRetainRows(true)
               .build();
-      submitTruncation(commands);
+      submitTruncation(truncations);
     }
   }
 
   /** A sink task has one command in flight; later points replace each other while they wait. */
-  private void submitTruncation(CommandQueue commands) {
+  private void submitTruncation(TruncationQueue truncations) {
     if (truncationInFlight || waitingTruncation == null) {
       return;
     }
-    Command.Builder command = Command.newBuilder().setTruncate(waitingTruncation);
+    Truncate truncation = waitingTruncation;
     waitingTruncation = null;
     truncationInFlight = true;
-    commands
-        .deferCommand(command)
+    truncations
+        .submitTruncation(truncation, /* isUrgent= */ false)
         .whenComplete(
             (_, failure) -> {
               RpcError refusal =
@@ -322,7 +320,7 @@ final class SinkTaskSession {
               truncationError =
                   refusal.getCode() == ErrorCode.INVALID_ARGUMENT ? refusal.getMessage() : "";
               truncationInFlight = false;
-              submitTruncation(commands);
+              submitTruncation(truncations);
             });
   }
 }

@@ -19,6 +19,7 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.sink.backlog.CombinerPool;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -266,9 +267,17 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     boolean hasNewRows =
         committedPoints == null
             || !committedPoints.getNextSequencesList().equals(points.getNextSequencesList());
+    boolean hasReachedBarrier =
+        sinkTask.log().isHeldAtBarrier()
+            && !points.equals(committedPoints)
+            && Collections.min(points.getEpochsList())
+                >= sinkTask.log().findLastReadableEpoch().orElseThrow();
     committedPoints = points;
     handleSuccess();
-    if (hasNewRows) {
+    if (hasReachedBarrier) {
+      // Every sink task waits for this report.
+      reporter.reportNow(this);
+    } else if (hasNewRows) {
       reporter.reportSoon(this);
     }
   }
