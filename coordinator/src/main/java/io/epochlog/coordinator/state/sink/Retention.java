@@ -112,7 +112,6 @@ public final class Retention {
    * held for the default retention. A restart delays the release of only the newest of them, and is
    * ignored so that it does not change the shares of the disks.
    */
-  @StateMachineOnly
   public long getReleasableEndBytes() {
     if (releasableEndBytes.isEmpty()) {
       releasableEndBytes =
