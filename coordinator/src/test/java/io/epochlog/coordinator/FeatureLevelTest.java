@@ -178,6 +178,19 @@ class FeatureLevelTest {
   }
 
   @Test
+  void raiseLeavesTheReadersOfAConsumerRunning() {
+    ScriptedCoordinator consumed = new ScriptedCoordinator(V0_4, sink -> sink.setConsumer(true));
+    SinkState consumer = consumed.getState().getJob("job").getSinks().iterator().next();
+    long generation = consumer.getReaders().getGeneration().value();
+
+    consumed.getLog().setFollowerVersion(NodeVersions.CURRENT);
+    consumed.call(createRaise(FeatureLevel.V0_5.getNumber()));
+
+    assertThat(consumed.getState().getFeatureLevel()).isEqualTo(FeatureLevel.V0_5);
+    assertThat(consumer.getReaders().getGeneration().value()).isEqualTo(generation);
+  }
+
+  @Test
   void refusesNodesOfThePreviousReleaseAfterTheRaise() {
     finalizeUpgrade();
 

@@ -3,7 +3,9 @@ package io.epochlog.cli.common;
 import io.epochlog.core.storage.DurableFiles;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /** The file, pipe or device behind this process's standard output. */
@@ -34,11 +36,14 @@ public final class StandardOutput {
 
   /** Makes its directory entry durable, if it is a regular file in a readable directory. */
   public static void syncName() throws IOException {
-    if (Files.isRegularFile(PATH) && (int) Files.getAttribute(PATH, "unix:nlink") > 0) {
-      Path directory = PATH.toRealPath().resolveSibling(".");
-      if (Files.isReadable(directory)) {
-        DurableFiles.syncDirectory(directory);
-      }
+    if (!Files.isRegularFile(PATH)) {
+      return;
+    }
+    try {
+      DurableFiles.syncDirectory(PATH.toRealPath().resolveSibling("."));
+    } catch (AccessDeniedException | NoSuchFileException _) {
+      // The parent process has opened the file, as another user or in another mount namespace, or
+      // has deleted it.
     }
   }
 }

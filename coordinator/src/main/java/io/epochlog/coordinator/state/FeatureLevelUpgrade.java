@@ -46,11 +46,17 @@ final class FeatureLevelUpgrade {
     }
   }
 
-  /** A source or a sink keeps the level at which it was created, so each is created again. */
-  private static void endGenerations(LogState log) {
+  /**
+   * A source or a sink keeps the level at which it was created, so each is created again. Nothing
+   * would restart a consumer's readers, which the raise of release 0.4.0 ends too.
+   */
+  private void endGenerations(LogState log) {
     if (log.getSpec().hasSource()) {
       log.getWriters().endGeneration();
     }
-    log.getSinks().forEach(sink -> sink.getReaders().endGeneration());
+    boolean keepsConsumers = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
+    log.getSinks().stream()
+        .filter(sink -> !(keepsConsumers && sink.getSpec().getConsumer()))
+        .forEach(sink -> sink.getReaders().endGeneration());
   }
 }
