@@ -1,6 +1,6 @@
 package io.epochlog.client.consumer;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
@@ -12,7 +12,7 @@ final class PrefetchShare implements AutoCloseable {
   /** Half of the direct memory that a Flink task manager has by default, besides its network's. */
   static final long TOTAL_BYTES = 64L << 20;
 
-  private static final Map<PrefetchShare, LongConsumer> LISTENERS = new IdentityHashMap<>();
+  private static final Map<PrefetchShare, LongConsumer> LISTENERS = new HashMap<>();
 
   /** Takes the share. {@code listener} gets its size in bytes, now and after each change. */
   void setListener(LongConsumer listener) {

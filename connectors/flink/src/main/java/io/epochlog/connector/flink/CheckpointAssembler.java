@@ -71,6 +71,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private transient long lastBarrierId;
   private transient boolean hasUnrecordedKeys;
 
+  /** Other submissions' checkpoints that were not stored at the last check. */
+  private transient List<String> absentLocations;
+
   /** The Flink checkpoints that are not known to be aborted or subsumed. */
   private transient NavigableMap<Long, CheckpointLocation> locationsByCheckpointId;
 
@@ -94,6 +97,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
         store.getListState(new ListStateDescriptor<>("key-group-count", IntSerializer.INSTANCE));
     keyGroupCountState.get().forEach(stored -> keyGroupCount = stored);
     cutCollector = new CutCollector();
+    absentLocations = List.of();
     locationsByCheckpointId = new TreeMap<>();
     keyOrderState =
         store.getListState(
@@ -184,8 +188,12 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
               getContainingTask().getEnvironment(), checkpointId, options, streams)
           .ifPresent(
               name -> locationsByCheckpointId.put(checkpointId, location.setName(name).build()));
+      if (!absentLocations.isEmpty()) {
+        checkLocations(absentLocations);
+      }
       // A refusal fails the task before Flink stores the checkpoint, and the restart decides.
       session.prepareCheckpoint(lastCheckpoint, locationsByCheckpointId.values());
+      absentLocations = List.of();
     }
     return snapshot;
   }
@@ -242,14 +250,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
     Checkpoint start =
         restored == null ? selectFirstStart(head) : selectRestoredStart(head, restored);
-    // Another submission may have ended before Flink completed the checkpoints that it had
-    // prepared.
-    session =
-        session.withCheckedLocations(
-            head.pendingLocations().stream()
-                .map(CheckpointLocation::getName)
-                .filter(MetadataFiles::isAbsent)
-                .toList());
+    checkLocations(head.pendingLocations().stream().map(CheckpointLocation::getName).toList());
     if (flags.contains(SinkFlag.DISCARD_PENDING_CHECKPOINT)) {
       session.discardPendingCheckpoint(start);
     }
@@ -261,6 +262,16 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     boolean mayHaveNewSelector =
         flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR) && start.toMessage().getRunId() != run.id();
     return mayHaveNewSelector ? start.withMovedKeys() : start;
+  }
+
+  /**
+   * Lets this run replace the checkpoints that another submission had prepared and never stored. A
+   * job manager may store one after its tasks have ended, so the check is repeated just before this
+   * run's first checkpoint replaces them.
+   */
+  private void checkLocations(List<String> locations) {
+    absentLocations = locations.stream().filter(MetadataFiles::isAbsent).toList();
+    session = session.withCheckedLocations(absentLocations);
   }
 
   private Checkpoint selectFirstStart(CheckpointSession.Head head) {

@@ -1,11 +1,13 @@
 package io.epochlog.connector.flink;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.testing.ExpectedFailure;
 import java.net.URI;
 import java.nio.file.Files;
@@ -13,6 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -27,6 +32,8 @@ import org.junit.jupiter.api.Timeout;
 /** A new submission restores the predecessor of a savepoint that is not committed. */
 @Timeout(300)
 class PredecessorRestoreIT extends CountingJobFixture {
+  private static final String REFUSAL = "may be stored and is not committed";
+
   @Test
   @Tag("oldest-flink")
   void predecessorOfAStoredSavepointIsRefusedWithItsPath() throws Exception {
@@ -62,12 +69,40 @@ class PredecessorRestoreIT extends CountingJobFixture {
   @Test
   @Tag("oldest-flink")
   void jobThatWasCancelledDuringItsFirstCheckpointStartsAgain() throws Exception {
-    fixture.retainCheckpoints(configuration, jobName);
-    cancelDuringFirstCheckpoint();
+    cancelAfterFirstPrepare();
 
     startJob(100, 100_000, createSink()).getJobExecutionResult().get();
 
     fixture.assertExactOutput(jobName, 100);
+  }
+
+  /** The job manager may write the file after the tasks of its job have ended. */
+  @Test
+  void jobWithoutStateIsRefusedOnceAnotherJobsCheckpointIsStored() throws Exception {
+    Path metadataFile = cancelAfterFirstPrepare();
+    configuration.setString("restart-strategy.type", "none");
+    configuration.setString("execution.checkpointing.interval", "1000h");
+    configuration.setString("execution.checkpointing.min-pause", "1000h");
+    JobClient job = startJob(20_000, 100, createSink());
+    String directory = fixture.getDirectory().toUri().toString();
+    fixture.waitForJob(jobName, status -> status.getState().equals("running"));
+
+    Files.createDirectories(metadataFile.getParent());
+    Files.createFile(metadataFile);
+
+    CompletableFuture<?> result = job.getJobExecutionResult();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(
+            () ->
+                result.isDone()
+                    || job.triggerSavepoint(directory, SavepointFormatType.CANONICAL).get()
+                        != null);
+    assertThatThrownBy(() -> result.get(30, TimeUnit.SECONDS)).hasStackTraceContaining(REFUSAL);
+    assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
+        .hasStackTraceContaining(REFUSAL);
+    assertThat(listPendingLocations()).hasSize(1);
   }
 
   @Test
@@ -75,29 +110,48 @@ class PredecessorRestoreIT extends CountingJobFixture {
     cancelDuringFirstCheckpoint();
 
     ExpectedFailure.assertFailsWith(
-        "may be stored and is not committed",
+        REFUSAL,
         () ->
             assertThatCode(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
                 .doesNotThrowAnyException());
   }
 
-  /** Repeats the job until it has prepared its first checkpoint before the cancellation. */
-  private void cancelDuringFirstCheckpoint() throws Exception {
+  /** Returns where the job would have stored its first checkpoint. */
+  private Path cancelAfterFirstPrepare() throws Exception {
+    fixture.retainCheckpoints(configuration, jobName);
+    cancelStalledJob(() -> !listPendingLocations().isEmpty());
+    return Path.of(URI.create(listPendingLocations().get(0).getName()));
+  }
+
+  private List<CheckpointLocation> listPendingLocations() {
     try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
-      do {
-        cancelStalledJob();
-      } while (catchThrowable(() -> log.verifyCheckpoint(log.getInitialCheckpoint())) == null);
+      return log.createSession("test", 1).fetchHead(1).pendingLocations();
     }
   }
 
-  private void cancelStalledJob() throws Exception {
+  /**
+   * A checkpoint without a location shows only once its job has ended, so this repeats the job
+   * until it has prepared one.
+   */
+  private void cancelDuringFirstCheckpoint() throws Exception {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
+      Throwable refusal = null;
+      for (int attempt = 0; attempt < 10 && refusal == null; attempt++) {
+        cancelStalledJob(() -> fixture.getJob(jobName).getState().equals("running"));
+        refusal = catchThrowable(() -> log.verifyCheckpoint(log.getInitialCheckpoint()));
+      }
+      assertThat(refusal).hasMessageContaining(REFUSAL);
+    }
+  }
+
+  private void cancelStalledJob(Callable<Boolean> hasStarted) throws Exception {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     DataStream<long[]> events = CountingJob.countEvents(environment, 20_000, 100);
     events.sinkTo(createSink());
     events.global().transform("stall", events.getType(), new StalledSnapshot());
     JobClient job = environment.executeAsync();
-    fixture.waitForJob(jobName, status -> status.getState().equals("running"));
+    await().atMost(Duration.ofMinutes(2)).until(hasStarted);
     assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
         .rootCause()
         .hasMessageContaining("already being written");

@@ -1,0 +1,15 @@
+# A Flink job replaced a checkpoint that was stored after its start
+
+**Found by** a model reviewer of weakened tests, by reading. The test below then showed it, with a planted file.
+
+**Symptom.** A job ended while its first checkpoint was prepared. A second job without state started, and found no `_metadata` file. The file then appeared, as when a job manager writes it after the tasks have ended. The second job still prepared its own checkpoint, which discards the first job's staged rows.
+
+**Cause.** `CheckpointAssembler` looked for the files once, at its start, and sent that result until its first checkpoint, an interval later.
+
+**Fix.** It looks again just before that checkpoint is prepared.
+
+**Limit.** A file that appears after that second look is still missed. The log and the file system share no transaction, so closing that gap needs a way to fence the other job manager.
+
+**Cost.** One more file system call for each such location, once.
+
+**Test.** `PredecessorRestoreIT.jobWithoutStateIsRefusedOnceAnotherJobsCheckpointIsStored`. It also starts a job without state against a stored file, which no test did. The helper for a cancelled job had been weakened to wait only for the state `running`, and to repeat without limit until any exception. With a checkpoint directory it waits for the prepared checkpoint again. Without one it has ten attempts, and checks the refusal's text.
