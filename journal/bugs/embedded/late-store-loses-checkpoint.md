@@ -10,7 +10,11 @@ An independent model tester of the core. A row lock delayed the application's co
 
 ## Fix
 
-From feature level 0.5, an attempt records the last epoch that an embedded application has prepared with it, and is kept until that epoch is committed. At 500 such candidates `createCheckpoint` is refused and names `discardPendingCheckpoint`. Dropping the oldest at a higher count would only move the loss. Flink runs are unchanged.
+From feature level 0.5, an attempt records the last epoch that an embedded application has prepared with it, and is kept until that epoch is committed. Flink runs are unchanged.
+
+## Failed attempt
+
+The first fix kept every candidate, and refused `createCheckpoint` at 500. An independent model tester of the fix showed that a restart loop during an outage of the application's store then blocked the job for good: after 18 restarts on small disks, or after 500 with a client of 0.4.0, which cannot discard. The log cannot tell a failed store write from a late one, so bounded space cannot keep them all. It now discards the oldest replaced candidates above 500, or when they [block a writer](crash-blocks-embedded-job.md). A store write that lands after that still makes the restore fail, which is a known issue.
 
 ## Cost
 
@@ -18,4 +22,4 @@ An application that restarts again and again without storing keeps one checkpoin
 
 ## Test
 
-`EmbeddedCandidateTest.restoresACheckpointThatIsStoredAfterManyRestarts`, `refusesACandidateAboveTheLimitUntilTheOthersAreGivenUp`
+`EmbeddedCandidateTest.restoresACheckpointThatIsStoredAfterManyRestarts`, `discardsTheOldestCandidateAboveTheLimit`, `AbandonedAttemptTest`, and the expected failure `restoresACheckpointThatIsStoredAfterFiveHundredLaterOnes`

@@ -1,6 +1,7 @@
 package io.epochlog.coordinator;
 
 import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -42,16 +43,26 @@ class EmbeddedCandidateTest extends ExternalRunFixture {
   }
 
   @Test
-  void refusesACandidateAboveTheLimitUntilTheOthersAreGivenUp() {
-    for (int restart = 0; restart < 500; restart++) {
+  void discardsTheOldestCandidateAboveTheLimit() {
+    for (int restart = 0; restart < 510; restart++) {
       prepareAndClose(EMBEDDED, start, 1);
     }
-    assertRefused(() -> prepareAndClose(EMBEDDED, start, 1), "discardPendingCheckpoint");
+    assertRows(0, 500);
 
-    prepareCheckpoint(createDiscard(start));
     commitCheckpoint(prepareAndClose(EMBEDDED, start, 3));
 
     assertRows(3, 0);
+  }
+
+  @Test
+  void restoresACheckpointThatIsStoredAfterFiveHundredLaterOnes() {
+    ExternalCheckpoint storedLate = prepareAndClose(EMBEDDED, start, 1);
+    for (int restart = 0; restart < 500; restart++) {
+      prepareAndClose(EMBEDDED, start, 2);
+    }
+
+    ExpectedFailure.assertFailsWith(
+        "the cuts of writer attempt 1 were discarded", () -> restoreCheckpoint(storedLate));
   }
 
   @Test

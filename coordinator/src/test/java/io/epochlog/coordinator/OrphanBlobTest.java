@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A blob whose allocation reply was lost must not keep its node from being drained. */
@@ -54,6 +55,32 @@ class OrphanBlobTest {
     repeatAction(35, () -> stageEmptyCut(coordinator, writer));
 
     assertThat(writer.findBlob().getClosed()).isFalse();
+  }
+
+  @Test
+  void deletesTheAbandonedBlobsOfAnAllocationUnlessTheyHaveRowsOrAnotherWriter() {
+    ScriptedCoordinator coordinator = new ScriptedCoordinator(JobSpec.Builder::clearSource);
+    ScriptedAttempt failing = new ScriptedAttempt(coordinator, "failing", 0, 4);
+    ScriptedAttempt other = new ScriptedAttempt(coordinator, "other", 4, 8);
+    other.stageCut(1);
+
+    abandonBlob(coordinator, other, failing.blob);
+    abandonBlob(coordinator, other, other.blob);
+    assertThat(List.of(failing.findBlob(), other.findBlob())).noneMatch(blob -> blob.getClosed());
+
+    abandonBlob(coordinator, failing, failing.blob);
+    coordinator.runFor(Duration.ofSeconds(5));
+    assertThat(failing.findBlob()).isNull();
+  }
+
+  private static void abandonBlob(
+      ScriptedCoordinator coordinator, ScriptedAttempt writer, BlobPlacement blob) {
+    coordinator.call(
+        Request.newBuilder()
+            .setAllocateBlobs(
+                AllocateBlobsRequest.newBuilder()
+                    .setWriter(writer.id)
+                    .addAbandonedBlobIds(blob.getBlobId())));
   }
 
   /** Each run of {@code reportSegment} takes one second. */

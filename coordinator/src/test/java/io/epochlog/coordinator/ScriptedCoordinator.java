@@ -88,6 +88,7 @@ final class ScriptedCoordinator {
   private boolean delivering;
   private boolean isHostUnreachable;
   private String sinkTaskError = "";
+  private SinkTaskState failedSinkTaskState = SinkTaskState.SINK_TASK_STARTING;
 
   /** Submits a job with 8 vnodes and 4 actors, and starts its writers. */
   ScriptedCoordinator(UnaryOperator<JobSpec.Builder> customizeJob) {
@@ -235,6 +236,13 @@ final class ScriptedCoordinator {
 
   void failSinkTasks(String error) {
     sinkTaskError = error;
+  }
+
+  /** Makes the connector of each sink task stop at its claim, until {@link #startDelivery}. */
+  void stopSinkTasks(String error) {
+    delivering = false;
+    sinkTaskError = error;
+    failedSinkTaskState = SinkTaskState.SINK_TASK_STOPPED;
   }
 
   /** From now on, the sink tasks commit each saved epoch and confirm that the sink holds it. */
@@ -456,7 +464,7 @@ final class ScriptedCoordinator {
         ReportSinkTaskRequest.newBuilder().setSinkTask(getSinkTaskId(nodeId, sinkTask));
     if (!delivering) {
       if (!sinkTaskError.isEmpty()) {
-        report.setError(sinkTaskError).setConnectionFailed(true);
+        report.setState(failedSinkTaskState).setError(sinkTaskError).setConnectionFailed(true);
       }
       return report;
     }

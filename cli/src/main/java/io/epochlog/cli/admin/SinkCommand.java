@@ -205,6 +205,11 @@ public final class SinkCommand extends AdminCommand {
                   "State that the rows match the progress, although it is missing (no rows), was replaced apart from the table, or is on an older timeline.")
           boolean trustTarget,
       @Option(
+              names = "--current-options",
+              description =
+                  "Apply the current options and columns also to rows that were first committed under earlier ones.")
+          boolean useCurrentOptions,
+      @Option(
               names = "--timeout",
               paramLabel = "DURATION",
               defaultValue = DEFAULT_TIMEOUT,
@@ -220,6 +225,7 @@ public final class SinkCommand extends AdminCommand {
                   JobStatuses.selectSink(poller.fetchStatus(admin), sinkName).getRewindCount() + 1)
               .setAcceptGap(acceptGap)
               .setTrustTarget(trustTarget)
+              .setUseCurrentOptions(useCurrentOptions)
               .build());
     }
     waitForGoal(admin -> JobProgress.measureRewind(poller.fetchStatus(admin), sinkName), timeout);

@@ -2,6 +2,7 @@ package io.epochlog.client.stream;
 
 import io.epochlog.core.id.VnodeRange;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * What the segments of one epoch hold for a sink task together, as parallel arrays with an entry
@@ -18,8 +19,11 @@ final class EpochCounts {
   final long[] rowCounts;
   final long[] storedBytes;
 
-  /** False for an entry whose rows the sink already holds. */
+  /** False for an entry whose rows the sink already holds, or that is excluded. */
   final boolean[] pending;
+
+  /** The entries that the sink lacks, and that follow {@link StreamRange#endSequences}. */
+  final BitSet excluded = new BitSet(0);
 
   EpochCounts(long epoch, int entryCount) {
     this.epoch = epoch;

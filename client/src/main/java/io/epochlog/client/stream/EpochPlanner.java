@@ -172,6 +172,9 @@ final class EpochPlanner {
           checkSinkProgress(counts, entry);
         }
         counts.pending[entry] = isPending(plan.epoch, vnode);
+        if (hasReachedEnd(vnode) && isLacking(plan.epoch, vnode)) {
+          counts.excluded.set(entry);
+        }
         plan.rowCount += counts.pending[entry] ? counts.rowCounts[entry] : 0;
       }
     }
@@ -201,8 +204,17 @@ final class EpochPlanner {
     }
   }
 
-  /** A sink commits whole epochs, so it holds all rows of a vnode's epoch or none. */
   private boolean isPending(long epoch, int vnode) {
+    return isLacking(epoch, vnode) && !hasReachedEnd(vnode);
+  }
+
+  private boolean hasReachedEnd(int vnode) {
+    return !range.endSequences().isEmpty()
+        && position.getNextSequence(vnode) >= range.endSequences().get(vnode - vnodes.start());
+  }
+
+  /** A sink commits whole epochs, so it holds all rows of a vnode's epoch or none. */
+  private boolean isLacking(long epoch, int vnode) {
     return !range.countOnly()
         && epoch > position.getEpoch(vnode)
         && epoch > sinkProgress.get(vnode - vnodes.start()).epoch().value();

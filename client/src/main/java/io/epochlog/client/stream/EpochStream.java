@@ -316,6 +316,7 @@ public final class EpochStream {
         "vnodes %s of epoch %s end out of order",
         finished.vnodes(),
         plan.epoch);
+    position.stopExcludedVnodes(plan.counts, finished.vnodes());
     position.addCounts(plan.counts, finished.vnodes());
     position.finishEpoch(plan.epoch, finished.vnodes());
     slice = null;

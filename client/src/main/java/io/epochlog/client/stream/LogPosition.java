@@ -6,6 +6,8 @@ import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.TruncationPoints;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * A mutable copy of a sink task's truncation points, in which each vnode advances by whole epochs.
@@ -19,6 +21,11 @@ final class LogPosition {
   private final long[] nextSequences;
   private final long[] storedBytes;
   private long throughEpoch;
+
+  /** By vnode, the points that {@link #toMessage} returns for a vnode with excluded rows. */
+  private final Map<Integer, FinalPoint> finalPoints = new HashMap<>();
+
+  private record FinalPoint(long epoch, long nextSequence, long storedBytes) {}
 
   LogPosition(TruncationPoints points) {
     vnodes = VnodeRanges.fromMessage(points.getVnodes());
@@ -53,6 +60,21 @@ final class LogPosition {
 
   long getNextSequence(int vnode) {
     return nextSequences[vnode - vnodes.start()];
+  }
+
+  /** Keeps the vnodes of {@code range} before their first excluded rows. Precedes the counting. */
+  void stopExcludedVnodes(EpochCounts counts, VnodeRange range) {
+    for (int entry = counts.excluded.nextSetBit(0);
+        entry >= 0;
+        entry = counts.excluded.nextSetBit(entry + 1)) {
+      int vnode = counts.vnodes[entry];
+      if (range.contains(vnode)) {
+        finalPoints.putIfAbsent(
+            vnode,
+            new FinalPoint(
+                counts.epoch - 1, getNextSequence(vnode), storedBytes[vnode - vnodes.start()]));
+      }
+    }
   }
 
   /** Counts the rows of an epoch in {@code range} that are not counted yet. */
@@ -90,6 +112,12 @@ final class LogPosition {
           .addNextSequences(nextSequences[index])
           .addStoredBytes(storedBytes[index]);
     }
+    finalPoints.forEach(
+        (vnode, point) ->
+            points
+                .setEpochs(vnode - vnodes.start(), point.epoch())
+                .setNextSequences(vnode - vnodes.start(), point.nextSequence())
+                .setStoredBytes(vnode - vnodes.start(), point.storedBytes()));
     return points.build();
   }
 }

@@ -14,9 +14,21 @@ import java.util.List;
  *     checked against the log.
  * @param lastEpoch the epoch after which the stream ends, or {@link Long#MAX_VALUE}
  * @param countOnly whether the stream only advances its position, from the indexes
+ * @param endSequences empty, or for each vnode the end of an epoch at which its rows and its
+ *     position stop
  */
 public record StreamRange(
-    TruncationPoints start, List<VnodeProgress> held, long lastEpoch, boolean countOnly) {
+    TruncationPoints start,
+    List<VnodeProgress> held,
+    long lastEpoch,
+    boolean countOnly,
+    List<Long> endSequences) {
+  /** Creates a range without end sequences. */
+  public StreamRange(
+      TruncationPoints start, List<VnodeProgress> held, long lastEpoch, boolean countOnly) {
+    this(start, held, lastEpoch, countOnly, List.of());
+  }
+
   /** Returns the range of a consumer that has no row after {@code start}. */
   public static StreamRange startAt(TruncationPoints start, long lastEpoch) {
     List<VnodeProgress> held = new ArrayList<>();
@@ -46,6 +58,6 @@ public record StreamRange(
 
   /** Returns a copy that delivers no rows. */
   public StreamRange withoutRows() {
-    return new StreamRange(start, held, lastEpoch, true);
+    return new StreamRange(start, held, lastEpoch, true, endSequences);
   }
 }

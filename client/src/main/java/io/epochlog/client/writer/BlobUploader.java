@@ -53,6 +53,12 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
    */
   private static final int MAX_OVERSIZE_FACTOR = 4;
 
+  /**
+   * After this many switches without a durable frame, one append is sent at a time. Each attempt
+   * leaves a copy of its appends on the replicas that work.
+   */
+  private static final int MAX_FAILED_SWITCH_COUNT = 3;
+
   private final WriterContext context;
   private final UploadOptions options;
   private final GuardedLoop loop;
@@ -72,6 +78,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private Duration maxBlobAge;
   private long queuedBytes;
   private long inFlightBytes;
+  private int failedSwitchCount;
   private boolean flushRequested;
   private boolean openedFirstBlob;
   private boolean sentFirstAppend;
@@ -115,7 +122,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     while (!queuedFrames.isEmpty() && (flushRequested || queuedBytes >= options.appendBytes())) {
       TargetBlob blob = findOpenBlob();
       standbys.requestStandbys();
-      if (blob == null) {
+      if (blob == null || (isProbing() && !inFlightAppends.isEmpty())) {
         return;
       }
       sendAppend(blob);
@@ -208,6 +215,23 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   @Override
   public void handleDiscardedStandby(TargetBlob blob) {
     endedBlobs.add(blob);
+  }
+
+  @Override
+  public List<Long> listAbandonedBlobIds() {
+    return endedBlobs.stream()
+        .filter(blob -> blob.inFlightAppendCount == 0 && blob.lastSegmentNumber == Long.MIN_VALUE)
+        .map(blob -> blob.id.value())
+        .toList();
+  }
+
+  @Override
+  public void handleClosedBlobs(List<Long> blobIds) {
+    endedBlobs.removeIf(blob -> blobIds.contains(blob.id.value()));
+  }
+
+  private boolean isProbing() {
+    return failedSwitchCount >= MAX_FAILED_SWITCH_COUNT;
   }
 
   @Override
@@ -325,11 +349,15 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     }
     acknowledged.blob.acknowledgedLengths[replicaIndex] = acknowledged.endOffset;
     acknowledged.blob.acknowledgementNanos[replicaIndex] = nowNanos;
+    boolean wasProbing = isProbing();
     if (rotation != null) {
       rotateFromSlowReplica(acknowledged.blob, rotation.replica());
     }
     while (!inFlightAppends.isEmpty() && inFlightAppends.element().missingReplicaCount == 0) {
       completeAppend(inFlightAppends.remove(), nowNanos);
+    }
+    if (wasProbing && !isProbing()) {
+      flushFrames();
     }
     endOpenBlobIfDue();
     restartPolicyTimer();
@@ -338,6 +366,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void completeAppend(Append append, long nowNanos) {
     retireAppend(append);
     progressedSinceSwitch = true;
+    failedSwitchCount = 0;
     if (append.endsSegment && nowNanos - append.blob.rotationNanos >= 0) {
       loop.schedule(ROTATION_DELAY, () -> rotateAfterSegment(append.blob));
     }
@@ -460,6 +489,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private void switchBlob(String reason) {
     LOG.info("Switching blobs with {} bytes in flight, because {}", inFlightBytes, reason);
     lastSwitchReason = reason;
+    failedSwitchCount += inFlightAppends.isEmpty() ? 0 : 1;
     endOpenBlob();
     requeueInFlightFrames();
     restartPolicyTimer();

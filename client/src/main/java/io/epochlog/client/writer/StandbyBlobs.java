@@ -36,6 +36,11 @@ final class StandbyBlobs {
 
     void handleDiscardedStandby(TargetBlob blob);
 
+    /** Returns the ended blobs that have no durable frame, and are not known to be closed. */
+    List<Long> listAbandonedBlobIds();
+
+    void handleClosedBlobs(List<Long> blobIds);
+
     void handleFenced();
   }
 
@@ -212,11 +217,15 @@ final class StandbyBlobs {
                 AllocateBlobsRequest.newBuilder()
                     .setWriter(writer)
                     .setLastBlobId(lastBlobId)
+                    .addAllAbandonedBlobIds(listener.listAbandonedBlobIds())
                     .addAllConstraints(constraints))
             .build();
     loop.handleOutcome(
         context.coordinator.call(request, ALLOCATION_TIMEOUT),
-        response -> addStandbys(response.getAllocateBlobs().getBlobsList(), suspicionVersion),
+        response -> {
+          listener.handleClosedBlobs(response.getAllocateBlobs().getClosedBlobIdsList());
+          addStandbys(response.getAllocateBlobs().getBlobsList(), suspicionVersion);
+        },
         failure -> handleFailure(RpcException.convertFailure(failure)));
   }
 

@@ -10,6 +10,7 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.SegmentReport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -360,6 +361,32 @@ class BlobSwitchTest {
     fixture.blobNodes.getNode("blob-0").resume();
 
     assertThat(getBlobIds(fixture.completeCheckpoint())).containsExactly(1L);
+  }
+
+  @Test
+  void abandonsItsFailedBlobsAndRetriesOneAppendWhileAReplicaIsUnreachable() {
+    fixture = new WriterFixture(3);
+    fixture.blobNodes.getNode("blob-2").close();
+    fixture.appendBlocks(20);
+    fixture.runForMillis(3000);
+    List<Long> appendOffsets = new ArrayList<>();
+    fixture
+        .cluster
+        .getNetwork()
+        .setInterceptor(
+            message -> {
+              if (message.request().hasAppendBlob()) {
+                appendOffsets.add(message.request().getAppendBlob().getOffset());
+              }
+              return Duration.ZERO;
+            });
+    fixture.runForMillis(3000);
+
+    assertThat(appendOffsets).containsOnly(0L);
+    assertThat(fixture.coordinator.getRequests(Request.BodyCase.ALLOCATE_BLOBS))
+        .anyMatch(request -> request.getAllocateBlobs().getAbandonedBlobIdsList().contains(1L));
+    fixture.blobNodes.startNode("blob-2");
+    assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofSeconds(2)))).hasSize(1);
   }
 
   @Test

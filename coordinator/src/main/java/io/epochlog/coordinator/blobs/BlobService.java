@@ -12,6 +12,7 @@ import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.AllocateBlobsResponse;
 import io.epochlog.rpc.proto.BlobConstraint;
@@ -209,7 +210,11 @@ public final class BlobService {
         request.getConstraintsCount(),
         MAX_BLOBS_PER_REQUEST);
     List<ReplicaSet> replicaSets = reserveReplicas(request.getConstraintsList());
-    if (replicaSets.isEmpty()) {
+    List<Long> abandonedIds =
+        term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_5)
+            ? request.getAbandonedBlobIdsList()
+            : List.of();
+    if (replicaSets.isEmpty() && abandonedIds.isEmpty()) {
       return CompletableFuture.completedFuture(AllocateBlobsResponse.getDefaultInstance());
     }
     AllocateBlobs.Builder command =
@@ -217,6 +222,7 @@ public final class BlobService {
             .setLogId(request.getWriter().getLogId())
             .setGeneration(request.getWriter().getGeneration())
             .setVnodes(vnodes)
+            .addAllAbandonedBlobIds(abandonedIds)
             .addAllReplicaSets(replicaSets);
     return awaitBlobs(
             replicaSets, allocations.submitCommand(Command.newBuilder().setAllocateBlobs(command)))
@@ -225,6 +231,7 @@ public final class BlobService {
                 AllocateBlobsResponse.newBuilder()
                     .addAllBlobs(describeUndeliveredBlobs(request, vnodes))
                     .addAllBlobs(blobs)
+                    .addAllClosedBlobIds(abandonedIds)
                     .build());
   }
 

@@ -85,7 +85,8 @@ final class JobStatusReporter {
   }
 
   private boolean isFinished() {
-    return log.getSinks().stream().allMatch(log::isDelivered);
+    return log.getSinks().stream()
+        .allMatch(sink -> log.isDelivered(sink) && !job.getSinkEntry(sink).readers().isStopped());
   }
 
   private String getJobState() {

@@ -356,13 +356,21 @@ public final class ReaderController {
     } else if (log.needsReaders(sink)) {
       describeRunningSinkTasks(status);
     }
-    if (log.isDelivered(sink)) {
+    if (log.isDelivered(sink) && !isStopped()) {
       // The error remains, because retained rows are not released while it lasts.
       status.setState("finished").clearSinkTaskCount();
       if (!status.getPausePending()) {
         status.clearWaitingFor();
       }
     }
+  }
+
+  /** Returns whether a sink task needs an operator. The target may then lack committed rows. */
+  public boolean isStopped() {
+    followGeneration();
+    return log.needsReaders(sink)
+        && sinkTasks.stream()
+            .anyMatch(sinkTask -> sinkTask.getState() == SinkTaskState.SINK_TASK_STOPPED);
   }
 
   private void describeRunningSinkTasks(SinkStatus.Builder status) {
@@ -392,6 +400,14 @@ public final class ReaderController {
                             .replace("SINK_TASK_", "")
                             .toLowerCase(Locale.ROOT))
                     .setLastError(sinkTask.getError()));
+    if (sinkTasks.stream().anyMatch(SinkTaskSession::hasRefusedTarget)) {
+      status.setUnverified(true);
+    }
+    if (!status.getLastError().isEmpty() && sink.getOptionHistory().isReplaying()) {
+      status.setLastError(
+          "%s; the sink is delivering lost rows with the options and columns of their first commit; if those no longer fit the target, run: epochlog sink rewind %s %s --current-options"
+              .formatted(status.getLastError(), log.getSpec().getName(), sink.getSpec().getName()));
+    }
     if (commits != null) {
       commits.describeCommit(status);
     }

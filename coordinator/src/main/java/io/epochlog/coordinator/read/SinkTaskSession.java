@@ -115,26 +115,28 @@ final class SinkTaskSession {
 
   private ReaderAssignment createAssignment(
       LogState log, List<FormerSinkMessage> formerSinks, FeatureLevel featureLevel) {
-    return ReaderAssignment.newBuilder()
-        .setStartPhase(startPhase)
-        .setJob(log.getSpec())
-        .setSplitCount(log.getSplits().getSplitCount())
-        .setAdoption(sink.getAdoption())
-        .setSink(sink.getSpec())
-        .setShardIndex(sinkTask.shardIndex())
-        .addAllActors(actors)
-        .setTruncation(sink.getTruncationPoints(getRange()))
-        .addAllStartingSequences(sink.getStartingSequences(getRange()))
-        .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
-        .setStore(sink.getClaims().getStore(getRange()))
-        .addAllFormerSinks(formerSinks)
-        .setAcceptedOrderEpoch(sink.getAcceptedOrderEpoch())
-        .setLastUncheckedUpdateEpoch(log.findLastUncheckedUpdateEpoch(sink.getSpec()))
-        .setHistoryId(term.getState().getBlobs().getHistoryId())
-        .setFeatureLevel(featureLevel.getNumber())
-        .setRewound(sink.getClaims().getRewindCount() > 0)
-        .setRewindPending(sink.getClaims().isRewindRequested(getRange()))
-        .build();
+    ReaderAssignment.Builder assignment =
+        ReaderAssignment.newBuilder()
+            .setStartPhase(startPhase)
+            .setJob(log.getSpec())
+            .setSplitCount(log.getSplits().getSplitCount())
+            .setAdoption(sink.getAdoption())
+            .setSink(sink.getSpec())
+            .setShardIndex(sinkTask.shardIndex())
+            .addAllActors(actors)
+            .setTruncation(sink.getTruncationPoints(getRange()))
+            .addAllStartingSequences(sink.getStartingSequences(getRange()))
+            .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
+            .setStore(sink.getClaims().getStore(getRange()))
+            .addAllFormerSinks(formerSinks)
+            .setAcceptedOrderEpoch(sink.getAcceptedOrderEpoch())
+            .setLastUncheckedUpdateEpoch(log.findLastUncheckedUpdateEpoch(sink.getSpec()))
+            .setHistoryId(term.getState().getBlobs().getHistoryId())
+            .setFeatureLevel(featureLevel.getNumber())
+            .setRewound(sink.getClaims().getRewindCount() > 0)
+            .setRewindPending(sink.getClaims().isRewindRequested(getRange()));
+    sink.applyFormerOptions(getRange(), assignment);
+    return assignment.build();
   }
 
   /** Counts a start report for the sink task's vnodes. */
@@ -168,6 +170,11 @@ final class SinkTaskSession {
   /** Returns whether the sink task is paused, and no commit of its vnodes is in flight. */
   boolean areCommitsSettled() {
     return pauseConfirmed && areCommitsSettled;
+  }
+
+  /** Returns whether the connector has stopped at the claim, which then gets no review. */
+  boolean hasRefusedTarget() {
+    return connectionFailed && state == SinkTaskState.SINK_TASK_STOPPED;
   }
 
   boolean hasConnectionFailed() {

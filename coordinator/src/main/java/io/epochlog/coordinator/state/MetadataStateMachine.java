@@ -208,6 +208,9 @@ public final class MetadataStateMachine {
               .stageCut(command.getStageCut());
       case CLOSE_WRITER ->
           getExternalLog(command.getCloseWriter().getLogId()).closeWriter(command.getCloseWriter());
+      case DISCARD_ATTEMPT ->
+          getExternalLog(command.getDiscardAttempt().getLogId())
+              .discardAttempt(command.getDiscardAttempt());
       case PREPARE_CHECKPOINT ->
           getExternalLog(command.getPrepareCheckpoint().getLogId())
               .prepareCheckpoint(command.getPrepareCheckpoint());
@@ -309,6 +312,7 @@ public final class MetadataStateMachine {
       log.getAttempts().getOpenAttempt(command.getGeneration());
     }
     requireBlobNodes(command.getReplicaSetsList());
+    state.getBlobs().closeAbandonedBlobs(command);
     List<Long> blobIds = new ArrayList<>();
     for (ReplicaSet replicas : command.getReplicaSetsList()) {
       blobIds.add(state.getBlobs().allocateBlob(command, replicas));

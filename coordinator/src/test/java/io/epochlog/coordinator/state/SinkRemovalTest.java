@@ -118,7 +118,7 @@ class SinkRemovalTest extends StateMachineFixture {
 
   @Test
   void rewindsASuccessorIntoTheRowsOfTheSinkThatItReplaced() throws IOException {
-    applyCommand(createReplacement(/* inheritsProgress= */ true));
+    applyCommand(createReplacementWithProgressTable());
     machine.restoreSnapshot(new ByteArrayInputStream(writeSnapshot(machine)));
     claimVnodes(SECOND_SINK_ID, PRIMARY.toBuilder().setProgressId("3").build(), 40);
     StoreIdentityMessage standby = PRIMARY.toBuilder().setTimeline(2).setProgressId("4").build();
@@ -131,6 +131,20 @@ class SinkRemovalTest extends StateMachineFixture {
     assertThat(machine.getState().listFormerSinks(getLog(), getLog().findSink(SECOND_SINK_ID)))
         .singleElement()
         .matches(FormerSinkMessage::getProgressInherited);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsASuccessorAtATableThatWasReplacedWithoutItsProgress(boolean changesProgressTable) {
+    applyCommand(
+        changesProgressTable
+            ? createReplacementWithProgressTable()
+            : createReplacement(/* inheritsProgress= */ true));
+    StoreIdentityMessage restored =
+        PRIMARY.toBuilder().setTableId("5").setProgressId(changesProgressTable ? "3" : "2").build();
+
+    assertThat(claimVnodes(SECOND_SINK_ID, restored, 40).getStopReason())
+        .contains("committed rows could be missing");
   }
 
   @Test
@@ -351,6 +365,20 @@ class SinkRemovalTest extends StateMachineFixture {
     Command.Builder removal = createCommand();
     removal.getRemoveSinkBuilder().setJobName("job").setSinkName(SINK_ID);
     return removal;
+  }
+
+  private static Command.Builder createReplacementWithProgressTable() {
+    Command.Builder replacement = createReplacement(/* inheritsProgress= */ true);
+    replacement
+        .getChangeJobBuilder()
+        .getAddSinkBuilder()
+        .getSinkBuilder()
+        .getSpecBuilder()
+        .getConnectorBuilder()
+        .addOptionsBuilder()
+        .setKey("progress_table")
+        .addValues("other");
+    return replacement;
   }
 
   private static Command.Builder createReplacement(boolean inheritsProgress) {

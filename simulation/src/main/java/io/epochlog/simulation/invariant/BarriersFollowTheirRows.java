@@ -5,8 +5,13 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
+import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;
 import io.epochlog.simulation.model.World;
@@ -18,11 +23,16 @@ import java.util.stream.Collectors;
 
 /**
  * Epochs only increase, and a transaction ends a vnode's epoch only after all its rows. It may
- * divide its last epoch at a vnode, and the stored epoch of each vnode then has all its rows.
+ * divide its last epoch at a vnode, and the stored epoch of each vnode then has all its rows. A
+ * sink task that replays former options ends each vnode where the coordinator's verdict tells it
+ * to.
  */
 public final class BarriersFollowTheirRows extends Invariant {
   private final RowsCommitOnceInOrder output;
   private final Map<String, Long> lastEpochsByLogId = new HashMap<>();
+  private final Map<ClaimedVnode, Long> endSequences = new HashMap<>();
+
+  private record ClaimedVnode(String sinkId, long generation, int vnode) {}
 
   /** Creates the invariant, which must be notified after {@code output}. */
   public BarriersFollowTheirRows(World world, RowsCommitOnceInOrder output) {
@@ -41,6 +51,18 @@ public final class BarriersFollowTheirRows extends Invariant {
       long lastEpoch = lastEpochsByLogId.getOrDefault(phase.getLogId(), 0L);
       require(phase.getEpoch() > lastEpoch, "epoch %d follows %d", phase.getEpoch(), lastEpoch);
       lastEpochsByLogId.put(phase.getLogId(), phase.getEpoch());
+    }
+  }
+
+  @Override
+  public void observeResponse(FakeNode server, Request request, Response response) {
+    List<ReportSinkTaskResponse> responses = response.getReportSinkTasks().getSinkTasksList();
+    for (int index = 0; index < responses.size(); index++) {
+      SinkTaskId task = request.getReportSinkTasks().getSinkTasks(index).getSinkTask();
+      int vnode = task.getFirstVnode();
+      for (long end : responses.get(index).getClaimVerdict().getEndSequencesList()) {
+        endSequences.put(new ClaimedVnode(task.getSinkId(), task.getGeneration(), vnode++), end);
+      }
     }
   }
 
@@ -103,13 +125,27 @@ public final class BarriersFollowTheirRows extends Invariant {
       // A store that compares only the updated vnodes commits although it has lost rows of others.
       require(
           updatedVnodes.contains(vnode)
-              ? output.hasCommitted(sink, vnode, barrierEpoch)
-              : mayAssumeCommitted(sink, claim, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0)),
+              ? output.hasCommitted(sink, vnode, limitEpoch(sink, claim, vnode, barrierEpoch))
+              : mayAssumeCommitted(
+                  sink,
+                  claim,
+                  vnode,
+                  limitEpoch(sink, claim, vnode, barrierEpoch - (vnode > lastVnode ? 1 : 0))),
           "%s committed epoch %d without all its rows of vnode %d",
           sink.getName(),
           barrierEpoch,
           vnode);
     }
+  }
+
+  /** Returns the last epoch up to {@code epoch} whose rows of {@code vnode} the task may write. */
+  private long limitEpoch(SimulatedSink sink, SinkClaim claim, int vnode, long epoch) {
+    Long end = endSequences.get(new ClaimedVnode(sink.getId(), claim.generation().value(), vnode));
+    long lastEpoch = epoch;
+    while (end != null && sink.getJob().getSavedRows().countRowsThrough(vnode, lastEpoch) > end) {
+      lastEpoch--;
+    }
+    return lastEpoch;
   }
 
   /**

@@ -6,7 +6,9 @@ import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.stream.ReaderContext;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.TargetRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,17 +19,34 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /** Reads the job catalog for a claim. It blocks, so it is called on a connection's executor. */
-record CatalogClient(ReaderContext context) implements OwnershipContext.Catalog {
+record CatalogClient(ReaderContext context, ReaderAssignment assignment)
+    implements OwnershipContext.Catalog {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   @Override
   public List<JobRecord> listJobs() throws SinkException {
-    return fetchJobs("");
+    return fetchJobs("").stream().map(this::applyFormerOptions).toList();
   }
 
   @Override
   public Optional<JobRecord> findJob(String logId) throws SinkException {
-    return fetchJobs(logId).stream().findFirst();
+    return fetchJobs(logId).stream().findFirst().map(this::applyFormerOptions);
+  }
+
+  /** Gives the sink the options that its sink task replays, unless it was updated again. */
+  private JobRecord applyFormerOptions(JobRecord job) {
+    if (!assignment.hasCurrentConnector()) {
+      return job;
+    }
+    JobRecord.Builder replayed = job.toBuilder();
+    for (TargetRecord.Builder target : replayed.getTargetsBuilderList()) {
+      if (!target.hasLastEpoch()
+          && target.getSinkId().equals(assignment.getStartPhase().getSinkId())
+          && target.getSpec().getConnector().equals(assignment.getCurrentConnector())) {
+        target.setSpec(assignment.getSink());
+      }
+    }
+    return replayed.build();
   }
 
   private List<JobRecord> fetchJobs(String logId) throws SinkException {

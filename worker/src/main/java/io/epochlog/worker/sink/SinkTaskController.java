@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.stream.SinkTaskFailure;
+import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
@@ -379,7 +381,9 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
 
   /** A sink's rule is known before its first claim, and a claim may withdraw it. */
   private void selectCommitter() {
-    Optional<CombiningRule> rule = sink.findCombiningRule();
+    // Combined tables cannot end at the sequences of a verdict.
+    Optional<CombiningRule> rule =
+        sink.findCombiningRule().filter(_ -> !sinkTask.assignment().hasCurrentConnector());
     if (rule.isPresent()
         && committer instanceof TransactionalCommitter
         && directive != Directive.TERMINATE) {
@@ -440,7 +444,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   private void applyVerdict(AwaitingVerdict claim, ClaimVerdict verdict) {
     sink.recordVerdict(verdict);
     switch (verdict.getVerdictCase()) {
-      case ACCEPTED -> startDelivery(claim, verdict.getAccepted());
+      case ACCEPTED -> startDelivery(claim, verdict);
       case SKIP_TO -> skipGap(claim, verdict.getSkipTo());
       case STOP_REASON -> failReview(SinkTaskFailure.createStopped(verdict.getStopReason()));
       case RETRY_REASON -> failReview(SinkTaskFailure.createRetrying(verdict.getRetryReason()));
@@ -451,12 +455,17 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   /**
    * Starts at the coordinator's points, which a rewind lowers, unless the sink task has later ones.
    */
-  private void startDelivery(AwaitingVerdict accepted, TruncationPoints truncation) {
+  private void startDelivery(AwaitingVerdict accepted, ClaimVerdict verdict) {
+    TruncationPoints start = Objects.requireNonNullElse(committedPoints, verdict.getAccepted());
+    List<VnodeProgress> progress = accepted.store().progress();
     try {
-      committer.attachSink(
-          accepted.caller(),
-          Objects.requireNonNullElse(committedPoints, truncation),
-          accepted.store().progress());
+      if (committer instanceof TransactionalCommitter transactional) {
+        transactional.attachSink(
+            accepted.caller(),
+            new StreamRange(start, progress, Long.MAX_VALUE, false, verdict.getEndSequencesList()));
+      } else {
+        committer.attachSink(accepted.caller(), start, progress);
+      }
     } catch (SinkTaskFailure contradiction) {
       failReview(contradiction);
       return;

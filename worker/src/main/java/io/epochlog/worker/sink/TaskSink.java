@@ -176,7 +176,7 @@ final class TaskSink {
             assignment.getSplitCount(),
             assignment.getAdoption(),
             new SharingRules(connectors),
-            new CatalogClient(sinkTask.context()),
+            new CatalogClient(sinkTask.context(), assignment),
             FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)));
   }
 

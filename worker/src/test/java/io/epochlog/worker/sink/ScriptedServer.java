@@ -27,6 +27,7 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +45,7 @@ final class ScriptedServer {
   String replicaAddress = ADDRESS;
   long orderBarrierEpoch = Long.MAX_VALUE;
   long minSequenceSum;
+  List<Long> endSequences = List.of();
 
   /** If present, the next claim is told to skip to these points. */
   Optional<TruncationPoints> acceptedGapEnd = Optional.empty();
@@ -156,7 +158,7 @@ final class ScriptedServer {
               "behind the truncation point: sequence %d is below %d"
                   .formatted(claim.getNextSequences(0), start.getNextSequences(0)));
     }
-    return ClaimVerdict.newBuilder().setAccepted(start);
+    return ClaimVerdict.newBuilder().setAccepted(start).addAllEndSequences(endSequences);
   }
 
   private AcquireReadBudgetResponse grantBudget(long requestedBytes) {

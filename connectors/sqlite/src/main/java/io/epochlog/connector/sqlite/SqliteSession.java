@@ -235,7 +235,7 @@ final class SqliteSession implements SqlSession {
       throws SQLException, SinkException {
     Connection opened = requireNonNull(connection);
     targetTable = SqliteTable.readTable(opened, tables.target());
-    markers = new TableMarkers(opened, tables, marksTables);
+    markers = new TableMarkers(opened, tables, claim, marksTables);
     hasCrossKeyConstraint =
         targetTable.hasCrossKeyConstraint(
             opened,

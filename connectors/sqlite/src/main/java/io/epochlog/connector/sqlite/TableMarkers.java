@@ -3,10 +3,13 @@ package io.epochlog.connector.sqlite;
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
+import io.epochlog.client.connector.ReplacementKind;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.core.id.SinkId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -45,15 +48,24 @@ final class TableMarkers {
   private final SinkTables tables;
   private final boolean enabled;
   private final String prefix;
+
+  /** That of the sink whose progress this one has inherited, and with it the ids. */
+  private final Optional<String> inheritedPrefix;
+
   private final Pattern targetPattern;
   private final Pattern progressPattern;
   private StoreIdentity identity = StoreIdentity.UNKNOWN;
 
-  TableMarkers(Connection connection, SinkTables tables, boolean enabled) {
+  TableMarkers(Connection connection, SinkTables tables, SinkClaim claim, boolean enabled) {
     this.enabled = enabled;
     this.connection = connection;
     this.tables = tables;
-    prefix = tables.getPrivateTable("marker").name() + "_";
+    prefix = formatPrefix(tables.sinkId());
+    inheritedPrefix =
+        claim.predecessors().stream()
+            .filter(predecessor -> predecessor.kind() == ReplacementKind.INHERITED)
+            .map(predecessor -> formatPrefix(predecessor.sinkId()))
+            .findFirst();
     targetPattern = Pattern.compile(prefix + "(\\p{XDigit}+)_(\\p{XDigit}+)_(\\d{1,18})");
     progressPattern = Pattern.compile(prefix + "(\\p{XDigit}+)");
   }
@@ -132,12 +144,25 @@ final class TableMarkers {
     if (!enabled) {
       return Optional.empty();
     }
+    Optional<State> own = readMarkers(prefix, Long.MAX_VALUE);
+    if (inheritedPrefix.isEmpty()
+        || own.filter(state -> (state.targetMarker() + state.progressMarker()).isEmpty())
+            .isEmpty()) {
+      return own;
+    }
+    // The predecessor's markers are outdated by this sink's first commit.
+    return readMarkers(inheritedPrefix.get(), /* maxCommitCount= */ 0).or(() -> own);
+  }
+
+  /** Returns the markers that start with {@code storedPrefix}, under this sink's prefix. */
+  private Optional<State> readMarkers(String storedPrefix, long maxCommitCount)
+      throws SQLException {
     // One statement reads one snapshot. A view or a virtual table has no root page.
     String sql =
         """
         SELECT sum(sequence_sum), (%1$s ?3), (%1$s ?4) FROM %2$s WHERE sink_id = ?1 AND EXISTS (
           SELECT 1 FROM sqlite_schema WHERE name = ?3 COLLATE NOCASE AND rootpage > 0)
-        GROUP BY sink_id
+        GROUP BY sink_id HAVING max(commit_count) <= ?5
         """
             .formatted(NAMES_SQL, tables.progress());
     return Statements.queryRows(
@@ -146,12 +171,13 @@ final class TableMarkers {
             row ->
                 new State(
                     row.getLong(1),
-                    Strings.nullToEmpty(row.getString(2)),
-                    Strings.nullToEmpty(row.getString(3))),
+                    Strings.nullToEmpty(row.getString(2)).replace(storedPrefix, prefix),
+                    Strings.nullToEmpty(row.getString(3)).replace(storedPrefix, prefix)),
             tables.sinkId().toString(),
-            prefix + "*",
+            storedPrefix + "*",
             tables.target().name(),
-            tables.progress().name())
+            tables.progress().name(),
+            maxCommitCount)
         .stream()
         .findFirst();
   }
@@ -194,6 +220,10 @@ final class TableMarkers {
           "CREATE TRIGGER %s AFTER UPDATE OF epochlog_absent_column ON %s BEGIN SELECT 0; END"
               .formatted(marker.getKey(), TableName.quoteIdentifier(marker.getValue().name())));
     }
+  }
+
+  private static String formatPrefix(SinkId sinkId) {
+    return "epochlog_marker_" + sinkId.toString().replace("-", "") + "_";
   }
 
   private static String createId() {

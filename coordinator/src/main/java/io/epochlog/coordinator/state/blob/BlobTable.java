@@ -204,6 +204,21 @@ public final class BlobTable {
     return blobId;
   }
 
+  /** Closes the abandoned blobs of {@code command} that are its writer's and have no segment. */
+  @StateMachineOnly
+  public void closeAbandonedBlobs(AllocateBlobs command) {
+    for (long blobId : command.getAbandonedBlobIdsList()) {
+      BlobRecord blob = openBlobs.get(blobId);
+      if (blob != null
+          && blob.getCommittedLength() == 0
+          && blob.getLogId().equals(command.getLogId())
+          && blob.getGeneration() == command.getGeneration()
+          && blob.getVnodes().equals(command.getVnodes())) {
+        closeBlob(blobId);
+      }
+    }
+  }
+
   /** Returns {@code previous} with the frames of one more cut. */
   @StateMachineOnly
   public static BlobRecord growBlob(

@@ -32,7 +32,7 @@ public final class Attempt {
     closed = stored.getClosed();
     lastStagedCut = stored.getLastStagedCut();
     lastCommittedCut = stored.getLastCommittedCut();
-    stagedCuts = new StagedCuts(stored.getStagedCutsList());
+    stagedCuts = new StagedCuts(vnodes.start(), stored.getStagedCutsList());
     preparesCheckpoints = stored.getPreparesCheckpoints();
     owner = stored.getOwner();
     lastPreparedEpoch = stored.getLastPreparedEpoch();

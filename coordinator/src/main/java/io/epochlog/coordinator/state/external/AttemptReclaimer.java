@@ -1,10 +1,9 @@
 package io.epochlog.coordinator.state.external;
 
-import static io.epochlog.coordinator.state.Refusals.require;
-
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.blob.BlobTable;
-import io.epochlog.rpc.proto.ErrorCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -93,18 +92,18 @@ final class AttemptReclaimer {
         .toList();
   }
 
-  /** Refuses a checkpoint of new attempts if too many others must be kept. */
-  void checkCandidateCount(List<Attempt> preparing) {
-    require(
-        preparing.stream().allMatch(this::isPending)
-            || attempts.listAttempts().stream()
-                    .filter(attempt -> attempt.getVnodes().contains(0) && isPending(attempt))
-                    .count()
-                < MAX_CANDIDATE_COUNT,
-        ErrorCode.FAILED_PRECONDITION,
-        "job %s keeps the cuts of %d checkpoints that were created and not committed; once no write to the application's store is in progress, call LogClient.discardPendingCheckpoint with the stored checkpoint",
-        log.getSpec().getName(),
-        MAX_CANDIDATE_COUNT);
+  /** Discards the oldest replaced candidates of each vnode range above the limit. */
+  void limitCandidates() {
+    Multiset<Integer> countsByFirstVnode = HashMultiset.create();
+    for (Attempt attempt : attempts.listAttempts().reversed()) {
+      if (isPending(attempt)) {
+        countsByFirstVnode.add(attempt.getVnodes().start());
+        if (countsByFirstVnode.count(attempt.getVnodes().start()) > MAX_CANDIDATE_COUNT
+            && isDiscardable(attempt)) {
+          discardAttempt(attempt);
+        }
+      }
+    }
   }
 
   /**
@@ -126,9 +125,7 @@ final class AttemptReclaimer {
   }
 
   void discardAttempt(Attempt attempt) {
-    attempt
-        .takeSegments(Long.MAX_VALUE)
-        .forEach(segment -> segment.getExtentsList().forEach(blobs::releaseExtent));
+    attempt.getStagedCuts().listExtents().forEach(blobs::releaseExtent);
     blobs.closeBlobs(log, attempt.getNumber());
     attempts.removeAttempt(attempt);
   }
@@ -143,7 +140,17 @@ final class AttemptReclaimer {
         && !isPending(attempt);
   }
 
-  private boolean isPending(Attempt attempt) {
+  /**
+   * Returns whether no current candidate names a staged cut of {@code attempt}. A replaced one may.
+   * A savepoint of Flink may name the later cuts of an attempt with a committed one.
+   */
+  boolean isDiscardable(Attempt attempt) {
+    return attempt.preparesCheckpoints()
+        && (attempt.getLastCommittedCut() == 0 || attempt.getLastPreparedEpoch() > 0)
+        && !log.getChains().hasCandidateAfter(attempt, log.getCommittedEpoch().value());
+  }
+
+  boolean isPending(Attempt attempt) {
     return log.getChains().isPreparedAfter(attempt, log.getCommittedEpoch().value());
   }
 }

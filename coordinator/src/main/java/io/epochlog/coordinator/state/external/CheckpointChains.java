@@ -211,12 +211,16 @@ public final class CheckpointChains {
    * late, or accept that of the earlier instance.
    */
   boolean isPreparedAfter(Attempt attempt, long epoch) {
-    return attempt.getLastPreparedEpoch() > epoch
-        || prepared.stream()
-            .anyMatch(
-                entry ->
-                    entry.getLastEpoch() > epoch
-                        && entry.getAttemptsList().contains(attempt.getNumber()));
+    return attempt.getLastPreparedEpoch() > epoch || hasCandidateAfter(attempt, epoch);
+  }
+
+  /** Like {@link #isPreparedAfter}, without the candidates that a later run has replaced. */
+  boolean hasCandidateAfter(Attempt attempt, long epoch) {
+    return prepared.stream()
+        .anyMatch(
+            entry ->
+                entry.getLastEpoch() > epoch
+                    && entry.getAttemptsList().contains(attempt.getNumber()));
   }
 
   boolean hasPreparedOfOtherRun(long runId) {

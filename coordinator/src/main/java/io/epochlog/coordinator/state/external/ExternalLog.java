@@ -35,6 +35,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedCollection;
+import java.util.function.Predicate;
 
 /**
  * The commands and queries of a log whose checkpoints belong to an outside engine. Each command
@@ -152,9 +153,6 @@ public final class ExternalLog {
     checkOwnership(checkpoint);
     CheckpointSender sender = checkpoint.getSender();
     boolean keepsCandidate = tracksCandidates && sender.getRunId() == 0;
-    if (keepsCandidate && !sender.getIsStored()) {
-      reclaimer.checkCandidateCount(preparing);
-    }
     if (recordsEvidence) {
       prepareEvidence(checkpoint);
     }
@@ -165,6 +163,9 @@ public final class ExternalLog {
     chains.recordPrepared(checkpoint, recordsEvidence ? sender.getLocationsList() : List.of());
     if (!sender.getIsStored()) {
       reclaimer.discardAfterPrepare(preparing);
+      if (keepsCandidate) {
+        reclaimer.limitCandidates();
+      }
     }
   }
 
@@ -250,6 +251,40 @@ public final class ExternalLog {
       if (attempt.getLastStagedCut() == 0) {
         attempts.removeAttempt(attempt);
       }
+    }
+  }
+
+  /**
+   * Returns the earlier attempts with vnodes of {@code successor} that should give it their disk
+   * space: all that no checkpoint names, or else the oldest replaced candidates. Those are taken
+   * until they match what it has written, so repeated calls free at most about twice its need.
+   */
+  public List<Attempt> selectAttemptsToDiscard(Attempt successor, Predicate<Attempt> isAbandoned) {
+    List<Attempt> discardable =
+        attempts.listAttempts().stream()
+            .filter(attempt -> tracksCandidates && attempt.getNumber() < successor.getNumber())
+            .filter(attempt -> attempt.getVnodes().overlaps(successor.getVnodes()))
+            .filter(attempt -> attempt.getStagedBytes() > 0 && reclaimer.isDiscardable(attempt))
+            .filter(isAbandoned)
+            .toList();
+    if (!discardable.stream().allMatch(reclaimer::isPending)) {
+      return discardable.stream().filter(attempt -> !reclaimer.isPending(attempt)).toList();
+    }
+    int count = 0;
+    for (long freedBytes = 0;
+        count < discardable.size() && freedBytes <= successor.getWrittenBytes();
+        count++) {
+      freedBytes += discardable.get(count).getStagedBytes();
+    }
+    return discardable.subList(0, count);
+  }
+
+  /** Has no effect if a checkpoint of {@code writer} was prepared since the proposal. */
+  @StateMachineOnly
+  public void discardAttempt(WriterId writer) {
+    Attempt attempt = attempts.findAttempt(writer.getGeneration());
+    if (attempt != null && attempt.getWriter().equals(writer) && reclaimer.isDiscardable(attempt)) {
+      reclaimer.discardAttempt(attempt);
     }
   }
 

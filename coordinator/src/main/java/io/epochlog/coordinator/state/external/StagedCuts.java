@@ -1,14 +1,18 @@
 package io.epochlog.coordinator.state.external;
 
 import com.github.luben.zstd.Zstd;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.VnodeCounts;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The uncommitted segments of one attempt that have rows, oldest first. A parsed segment takes 28
@@ -30,12 +34,19 @@ final class StagedCuts {
       long storedBytes) {}
 
   private final Deque<EpochSegment> segments = new ArrayDeque<>();
+  private final int firstVnode;
+
+  /** The counts of all segments. Present once they pile up. */
+  private @Nullable CountTotals totals;
+
   private long entryCount;
   private long rowCount;
   private long storedBytes;
   private long heapBytes;
 
-  StagedCuts(List<ByteString> stored) {
+  /** No segment has a vnode below {@code firstVnode}. */
+  StagedCuts(int firstVnode, List<ByteString> stored) {
+    this.firstVnode = firstVnode;
     stored.forEach(bytes -> appendSegment(parseSegment(bytes)));
   }
 
@@ -58,7 +69,7 @@ final class StagedCuts {
 
   /** Depends on the compression library, so no transition of the state may use it. */
   long getHeapBytes() {
-    return heapBytes;
+    return heapBytes + (totals == null ? 0 : totals.getHeapBytes());
   }
 
   /** No commit ends at an automatic segment, so its counts move to the next segment. */
@@ -86,17 +97,60 @@ final class StagedCuts {
    * all.
    */
   List<SegmentReport> takeSegments(long segmentNumber) {
-    List<SegmentReport> taken = new ArrayList<>();
-    VnodeCounts total = VnodeCounts.getDefaultInstance();
-    while (!segments.isEmpty() && segments.element().number() <= segmentNumber) {
-      SegmentReport segment = removeSegment(segments.remove());
-      total = sumCounts(total, segment.getCounts());
-      taken.add(segment.toBuilder().clearCounts().build());
-    }
+    List<EpochSegment> removed = removeSegments(segmentNumber);
+    List<SegmentReport> taken = new ArrayList<>(Lists.transform(removed, StagedCuts::parseHeader));
     if (!taken.isEmpty()) {
-      taken.add(taken.removeLast().toBuilder().setCounts(total).build());
+      taken.add(taken.removeLast().toBuilder().setCounts(subtractCounts(removed)).build());
     }
     return taken;
+  }
+
+  /** Returns the extents of all segments, without decompressing any. */
+  List<BlobExtent> listExtents() {
+    return segments.stream()
+        .flatMap(segment -> parseHeader(segment).getExtentsList().stream())
+        .toList();
+  }
+
+  private List<EpochSegment> removeSegments(long segmentNumber) {
+    List<EpochSegment> removed = new ArrayList<>();
+    while (!segments.isEmpty() && segments.element().number() <= segmentNumber) {
+      removed.add(segments.remove());
+      countSegment(removed.getLast(), -1);
+    }
+    return removed;
+  }
+
+  /**
+   * Takes {@code removed} out of {@link #totals}, and returns their sum. It decompresses either
+   * those segments or the remaining ones, so a commit of the last cut decompresses none.
+   */
+  private VnodeCounts subtractCounts(List<EpochSegment> removed) {
+    CountTotals previous = totals;
+    if (previous == null || removed.size() <= segments.size()) {
+      VnodeCounts sum =
+          removed.size() == 1
+              ? parseSegment(removed.getFirst().bytes()).getCounts()
+              : sumSegments(removed).toMessage();
+      updateTotals(sum, -1);
+      return sum;
+    }
+    CountTotals remaining = sumSegments(segments);
+    previous.addCounts(remaining.toMessage(), -1);
+    totals = segments.isEmpty() ? null : remaining;
+    return previous.toMessage();
+  }
+
+  private CountTotals sumSegments(Collection<EpochSegment> summed) {
+    CountTotals sum = new CountTotals(firstVnode);
+    summed.forEach(segment -> sum.addCounts(parseSegment(segment.bytes()).getCounts(), 1));
+    return sum;
+  }
+
+  private void updateTotals(VnodeCounts counts, long sign) {
+    if (totals != null) {
+      totals.addCounts(counts, sign);
+    }
   }
 
   private void appendSegment(SegmentReport report) {
@@ -112,13 +166,19 @@ final class StagedCuts {
             counts.getVnodesCount(),
             counts.getRowCountsList().stream().mapToLong(Long::longValue).sum(),
             counts.getStoredBytesList().stream().mapToLong(Long::longValue).sum());
+    if (totals == null && segments.size() >= MAX_UNCOMPRESSED_SEGMENT_COUNT) {
+      totals = sumSegments(segments);
+    }
     segments.add(segment);
     countSegment(segment, 1);
+    updateTotals(counts, 1);
   }
 
   private SegmentReport removeSegment(EpochSegment segment) {
     countSegment(segment, -1);
-    return parseSegment(segment.bytes());
+    SegmentReport report = parseSegment(segment.bytes());
+    updateTotals(report.getCounts(), -1);
+    return report;
   }
 
   private void countSegment(EpochSegment segment, long sign) {
@@ -138,6 +198,23 @@ final class StagedCuts {
     return segment.toBuilder().clearCounts().setPackedCounts(ByteString.copyFrom(packed)).build();
   }
 
+  /** Returns {@code segment} without its counts. */
+  private static SegmentReport parseHeader(EpochSegment segment) {
+    try {
+      return SegmentReport.parseFrom(segment.bytes()).toBuilder()
+          .clearCounts()
+          .clearPackedCounts()
+          .build();
+    } catch (InvalidProtocolBufferException malformed) {
+      throw createMalformedError(segment.bytes(), malformed);
+    }
+  }
+
+  private static IllegalStateException createMalformedError(ByteString bytes, Exception cause) {
+    return new IllegalStateException(
+        "a staged cut of " + bytes.size() + " bytes is malformed", cause);
+  }
+
   private static SegmentReport parseSegment(ByteString bytes) {
     try {
       SegmentReport segment = SegmentReport.parseFrom(bytes);
@@ -152,8 +229,7 @@ final class StagedCuts {
       }
       return segment.toBuilder().clearPackedCounts().setCounts(counts).build();
     } catch (InvalidProtocolBufferException malformed) {
-      throw new IllegalStateException(
-          "a staged cut of " + bytes.size() + " bytes is malformed", malformed);
+      throw createMalformedError(bytes, malformed);
     }
   }
 

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.state.job;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
+import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.proto.LogRecord;
 import io.epochlog.coordinator.proto.SinkRecord;
@@ -129,6 +130,12 @@ public final class JobCommands {
       spec.setInitialColumnCount(log.getSpec().getSchema().getColumnsCount());
     }
     checkSpec(spec.build());
+    if (addsColumn && recordsSinkHistory()) {
+      log.getSinks()
+          .forEach(
+              sink ->
+                  sink.recordFormerOptions(log.getSpec(), sink.getSpec(), /* addsColumn= */ true));
+    }
     log.setSpec(spec.build());
     if (update.hasPaused()) {
       log.setPaused(update.getPaused());
@@ -192,6 +199,13 @@ public final class JobCommands {
     if (inherits) {
       SinkRemoval.checkTargetReached(log, replaced);
       record = replaced.createSuccessorRecord();
+      if (recordsSinkHistory()) {
+        SinkSpec next = addition.getSink().getSpec();
+        replaced
+            .getClaims()
+            .copyTableIds(
+                record, findProgressOption(next).equals(findProgressOption(replaced.getSpec())));
+      }
     } else {
       checkRetained(log, replaced, log.getCommittedEpoch().value(), addition.getDiscardRetained());
     }
@@ -203,7 +217,16 @@ public final class JobCommands {
       record.addAllReplacedSinks(replaced.listAsReplaced(inherits));
     }
     addSink(log, addition.getSink(), record, replaced);
+    if (inherits && recordsSinkHistory()) {
+      requireNonNull(log.findSink(addition.getSink().getSinkId()))
+          .inheritOptions(log.getSpec(), replaced);
+    }
     state.removeSink(log, replaced);
+  }
+
+  /** Returns whether the feature level allows to record former options, and inherited table ids. */
+  private boolean recordsSinkHistory() {
+    return state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
   }
 
   /** After a failover the successor delivers rows that were saved for its predecessor. */
@@ -274,6 +297,12 @@ public final class JobCommands {
         state.getCatalog().recordFormerTarget(state.getJob(update.getJobName()), sink);
         if (hasIdentity && !sink.getSpec().getConsumer()) {
           sink.getClaims().requireNewClaims();
+        }
+        if (recordsSinkHistory()) {
+          sink.recordFormerOptions(
+              state.getJob(update.getJobName()).getSpec(),
+              update.getSpec(),
+              /* addsColumn= */ false);
         }
       }
     }

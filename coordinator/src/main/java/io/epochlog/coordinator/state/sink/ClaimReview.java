@@ -88,7 +88,9 @@ public final class ClaimReview {
       return !claims.isClaimed(vnodes);
     }
     if (verdict.hasAccepted()) {
-      return !claims.isAccepted(vnodes) || (isIdentified() && !found.equals(recorded));
+      return !claims.isAccepted(vnodes)
+          || (isIdentified() && !found.equals(recorded))
+          || sink.getOptionHistory().isChangedBy(vnodes, claim);
     }
     return isFailover()
         || (verdict.hasStopReason() && (!claims.isContradicted(vnodes) || revealsSibling()));
@@ -178,7 +180,11 @@ public final class ClaimReview {
     }
     return streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent()
         ? result.setSkipTo(sink.getReleasedPoints(vnodes)).build()
-        : result.setAccepted(sink.getTruncationPoints(vnodes)).build();
+        : result
+            .setAccepted(sink.getTruncationPoints(vnodes))
+            .addAllEndSequences(
+                sink.getOptionHistory().listEndSequences(claims.getShardRange(vnodes), vnodes))
+            .build();
   }
 
   /** A rewind or a failover starts new sink tasks, and their polls end at the barrier instead. */
@@ -328,6 +334,11 @@ public final class ClaimReview {
     claims.recordClaim(vnodes);
     if (!hasProgress()) {
       return;
+    }
+    if (sink.getOptionHistory()
+        .recordClaim(
+            claims.getShardRange(vnodes), vnodes, claim, sink.getSpec(), sink.getCommitted())) {
+      sink.getReaders().endGeneration();
     }
     sink.getRetention()
         .rewindVnodes(streamVnodesBehind(sink.getCommitted()).toArray(), this::isHeld);

@@ -73,7 +73,7 @@ public final class SinkClaims {
         .setLastRewind(lastRewind);
   }
 
-  /** The successor has the same servers, and identifies the tables in its own way. */
+  /** The successor has the same servers. See {@link #copyTableIds} for its tables. */
   void writeToSuccessor(SinkRecord.Builder record) {
     BitSet all = new BitSet();
     all.set(0, allVnodes.end());
@@ -84,6 +84,19 @@ public final class SinkClaims {
     stores.forEach(
         store ->
             record.addStores(store.toBuilder().clearTableName().clearTableId().clearProgressId()));
+  }
+
+  /**
+   * Makes the first claim of {@code successor} notice a table that was replaced since the last
+   * claim of this sink.
+   */
+  @StateMachineOnly
+  public void copyTableIds(SinkRecord.Builder successor, boolean hasSameProgressTable) {
+    successor.clearStores();
+    for (StoreIdentityMessage store : stores) {
+      successor.addStores(
+          hasSameProgressTable ? store : store.toBuilder().clearProgressId().build());
+    }
   }
 
   /** Returns whether the last claim of every vnode of {@code range} was accepted. */

@@ -16,10 +16,13 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.JobRetention;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExemptInput;
 import io.epochlog.rpc.proto.FormerSinkMessage;
+import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SplitState;
@@ -40,6 +43,7 @@ public final class SinkState {
   private final VnodePositions committed;
   private final Retention retention;
   private final SinkClaims claims;
+  private final OptionHistory optionHistory;
   private final long[] startingSequences;
   private final long startingRowCount;
   private final List<FormerSinkMessage> replacedSinks;
@@ -61,6 +65,7 @@ public final class SinkState {
     committed = new VnodePositions(points);
     retention = new Retention(stored.getRetention(), committed);
     claims = new SinkClaims(stored);
+    optionHistory = new OptionHistory(stored.getFormerOptionsList());
     startingSequences = Longs.toArray(stored.getStartingSequencesList());
     startingRowCount = Arrays.stream(startingSequences).sum();
     replacedSinks = stored.getReplacedSinksList();
@@ -98,6 +103,7 @@ public final class SinkState {
         .addAllReplacedSinks(replacedSinks)
         .addAllStartSplits(startSplits)
         .addAllInheritedSequences(Longs.asList(inheritedSequences))
+        .addAllFormerOptions(optionHistory.toRecords())
         .build();
   }
 
@@ -117,6 +123,7 @@ public final class SinkState {
             .setRetention(retention.toRecord())
             .setAcceptedOrderEpoch(acceptedOrderEpoch)
             .addAllStartSplits(startSplits)
+            .addAllFormerOptions(optionHistory.toRecords())
             .addAllInheritedSequences(getTruncated().getSequences(allVnodes));
     claims.writeToSuccessor(record);
     exemptInput.ifPresent(record::setExemptInput);
@@ -246,6 +253,38 @@ public final class SinkState {
     return claims;
   }
 
+  public OptionHistory getOptionHistory() {
+    return optionHistory;
+  }
+
+  /** Follows {@link OptionHistory} in {@code assignment}, which has the present spec and job. */
+  public void applyFormerOptions(VnodeRange vnodes, ReaderAssignment.Builder assignment) {
+    optionHistory.applyVersion(claims.getShardRange(vnodes), assignment);
+  }
+
+  /**
+   * Records the present options and the schema of {@code job} if {@code next} or an added column
+   * would treat the committed rows differently. It needs feature level 0.5.
+   */
+  @StateMachineOnly
+  public void recordFormerOptions(JobSpec job, SinkSpec next, boolean addsColumn) {
+    boolean changesRows =
+        (addsColumn && QueryPlans.selectsAddedColumns(spec.getConnector()))
+            || !RowOptions.haveSameEffect(spec, next);
+    // The progress of these is in the cluster or in the table itself, and they only append.
+    if (changesRows && !spec.getConsumer() && !spec.getCoordinated()) {
+      optionHistory.addVersion(spec, job, claims.listTableIds());
+    }
+  }
+
+  /** Records the options of {@code replaced}, whose progress this sink has just inherited. */
+  @StateMachineOnly
+  public void inheritOptions(JobSpec job, SinkState replaced) {
+    if (!spec.getCoordinated() && !RowOptions.haveSameEffect(replaced.spec, spec)) {
+      optionHistory.addVersion(replaced.spec, job, claims.listTableIds());
+    }
+  }
+
   /** Returns the rows that this sink has committed since it was added, with accepted gaps. */
   public long getCommittedRowCount() {
     return countRows(committed);
@@ -342,6 +381,11 @@ public final class SinkState {
   @StateMachineOnly
   public void requestRewind(RewindSinkRequest request, boolean replacesTrust) {
     if (request.getRewindNumber() > claims.getRewindCount()) {
+      // A new table may have a new progress table, which the former options do not name.
+      if (request.getUseCurrentOptions()
+          || (request.getTrustTarget() && optionHistory.hasUnclaimedTarget(spec))) {
+        optionHistory.clearVersions();
+      }
       claims.requestRewind(request, replacesTrust);
       readers.endGeneration();
     }
@@ -383,6 +427,12 @@ public final class SinkState {
             start + i, points.getEpochs(i), points.getNextSequences(i), points.getStoredBytes(i));
         retention.recordCommit(start + i, retainRows);
       }
+    }
+    VnodeRange vnodes = new VnodeRange(start, start + size);
+    if (!optionHistory.isEmpty()
+        && optionHistory.recordTruncation(
+            claims.getShardRange(vnodes), vnodes, committed, retention.getReleased())) {
+      readers.endGeneration();
     }
   }
 

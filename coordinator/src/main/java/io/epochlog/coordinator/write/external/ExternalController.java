@@ -13,6 +13,7 @@ import io.epochlog.coordinator.proto.OpenWriter;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.external.Attempt;
+import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
@@ -57,11 +58,15 @@ public final class ExternalController {
   /** For the open attempts of a log, and for all if its writers do not prepare checkpoints. */
   private static final long MAX_ATTEMPT_HEAP_BYTES = 64L << 20;
 
+  /** Lets an application create the checkpoint of a writer that it has just closed. */
+  private static final Duration DISCARD_DELAY = Duration.ofSeconds(5);
+
   /** What the leader knows of an open attempt. */
   private static final class OpenAttempt {
     final Attempt attempt;
     final WriterSession session;
     long lastUploadingActiveNanos;
+    long lastUnblockedActiveNanos;
     boolean closing;
     long writtenBytesAtDeadlock = -1;
 
@@ -69,6 +74,7 @@ public final class ExternalController {
       this.attempt = attempt;
       session = new WriterSession(attempt.getWriter(), 0, activeNanos);
       lastUploadingActiveNanos = activeNanos;
+      lastUnblockedActiveNanos = activeNanos;
     }
   }
 
@@ -126,7 +132,39 @@ public final class ExternalController {
       } else if (blocksRepair(open)) {
         closeSession(open, "for the repair of its blob, which has one replica left");
       }
+      discardBlockingAttempts(open);
     }
+  }
+
+  /**
+   * A commit of {@code open} would discard its abandoned predecessors, but may not fit beside them.
+   */
+  private void discardBlockingAttempts(OpenAttempt open) {
+    if (!isPolling(open.attempt) || !space.needsAbandonedBytes()) {
+      open.lastUnblockedActiveNanos = term.getActiveNanos();
+    } else if (open.session.getLastPoll().getBackpressured()
+        && term.hasElapsed(open.lastUnblockedActiveNanos, DISCARD_DELAY)) {
+      open.lastUnblockedActiveNanos = term.getActiveNanos();
+      for (Attempt attempt :
+          new ExternalLog(log, term.getState())
+              .selectAttemptsToDiscard(open.attempt, earlier -> !isPolling(earlier))) {
+        term.recordEvent(
+            "job %s: discarding %d bytes of the abandoned writer attempt %d, because attempt %d needs the disk space"
+                .formatted(
+                    log.getSpec().getName(),
+                    attempt.getStagedBytes(),
+                    attempt.getNumber(),
+                    open.attempt.getNumber()));
+        var _ = runCommand(Command.newBuilder().setDiscardAttempt(attempt.getWriter()));
+      }
+    }
+  }
+
+  private boolean isPolling(Attempt attempt) {
+    OpenAttempt open = openAttempts.get(attempt.getNumber());
+    return open != null
+        && !term.hasElapsed(
+            open.session.getLastPollActiveNanos(), term.getOptions().workerTimeout());
   }
 
   /**
@@ -317,7 +355,7 @@ public final class ExternalController {
       WriterSession session = open.session;
       polls.recordStoredBytes(
           session, open.attempt.getWrittenBytes() - session.getCredit().getStoredBytes());
-      if (!term.hasElapsed(session.getLastPollActiveNanos(), term.getOptions().workerTimeout())) {
+      if (isPolling(open.attempt)) {
         polling.put(session, open.attempt);
       }
     }

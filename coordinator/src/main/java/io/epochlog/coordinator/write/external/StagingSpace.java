@@ -129,7 +129,7 @@ final class StagingSpace {
     if (session.getLastPoll().getBackpressured()
         && pacer.hasTimedOut()
         && doStagedRowsFillDisks()) {
-      throw new RpcException(ErrorCode.FAILED_PRECONDITION, DISK_SPACE_ERROR);
+      throw new RpcException(ErrorCode.FAILED_PRECONDITION, describeFullDisks());
     }
   }
 
@@ -137,7 +137,7 @@ final class StagingSpace {
   void describeStagedRows(JobStatus.Builder status, boolean hasOpenWriter) {
     status.setStagedRows(log.getAttempts().getStagedRows()).setStagedBytes(stagedBytes);
     if (status.getBackpressured() && pacer.hasGrantedHalf() && doStagedRowsFillDisks()) {
-      status.setLastError(DISK_SPACE_ERROR);
+      status.setLastError(describeFullDisks());
     } else if (status.getLastError().isEmpty()
         && grants.values().stream().anyMatch(Grant::isAtStagingLimit)) {
       status.setLastError(describeStagingLimit());
@@ -161,7 +161,25 @@ final class StagingSpace {
     return !log.isPaused()
         && log.getBacklogRows() == 0
         && stagedBytes > 0
-        && disks.getAvailableBytes(log) <= disks.getCommitReserveBytes(log);
+        && hasOnlyCommitReserve();
+  }
+
+  /**
+   * Returns whether the job is short of disk space while attempts that no longer poll hold some.
+   */
+  boolean needsAbandonedBytes() {
+    return !log.isPaused() && abandonedBytes > 0 && hasOnlyCommitReserve();
+  }
+
+  private boolean hasOnlyCommitReserve() {
+    return disks.getAvailableBytes(log) <= disks.getCommitReserveBytes(log);
+  }
+
+  private String describeFullDisks() {
+    return abandonedBytes == 0
+        ? DISK_SPACE_ERROR
+        : "%s. %d of these bytes are of earlier writers, whose checkpoints may be stored; restore such a checkpoint, or give it up with withDiscardPendingCheckpoint() in Flink, or LogClient.discardPendingCheckpoint"
+            .formatted(DISK_SPACE_ERROR, abandonedBytes);
   }
 
   private String describeStagingLimit() {

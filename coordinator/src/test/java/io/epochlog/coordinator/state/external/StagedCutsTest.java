@@ -2,22 +2,24 @@ package io.epochlog.coordinator.state.external;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.VnodeCounts;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StagedCutsTest {
   private static final int VNODE_COUNT = 4096;
 
-  private final StagedCuts segments = new StagedCuts(List.of());
+  private final StagedCuts segments = new StagedCuts(0, List.of());
 
   @Test
   void manySegmentsTakeLittleHeapAndKeepTheirCountsThroughASnapshot() {
     for (int number = 1; number <= 300; number++) {
       segments.addSegment(createSegment(number, number % 2).build());
     }
-    StagedCuts restored = new StagedCuts(segments.toRecords());
+    StagedCuts restored = new StagedCuts(0, segments.toRecords());
 
     assertThat(restored.getHeapBytes()).isLessThan(300L * VNODE_COUNT / 2);
     List<SegmentReport> taken = restored.takeSegments(101);
@@ -42,6 +44,40 @@ class StagedCutsTest {
     assertThat(taken).hasSize(10).allMatch(segment -> segment.getExtentsCount() == 1);
     assertThat(taken.getLast().getCounts().getRowCountsList()).containsOnly(20L);
     assertThat(segments.getRowCount()).isEqualTo(VNODE_COUNT);
+  }
+
+  @Test
+  void sumsEachPrefixWhicheverSideItDecompresses() {
+    int takenNumber = 0;
+    for (int number = 1; number <= 200; number++) {
+      segments.addSegment(createSegment(number, 0).setAutomatic(number % 7 == 3).build());
+    }
+    for (int number : List.of(1, 30, 180, 186, 198, 200)) {
+      VnodeCounts total = segments.takeSegments(number).getLast().getCounts();
+
+      assertThat(total.getVnodesList()).hasSize(VNODE_COUNT / 2).isSorted();
+      assertThat(total.getRowCountsList()).containsOnly(2L * (number - takenNumber));
+      assertThat(total.getStoredBytesList()).containsOnly(20L * (number - takenNumber));
+      takenNumber = number;
+    }
+    assertThat(segments.getHeapBytes()).isZero();
+  }
+
+  /** Allocation measures the work without a clock. Each decompressed cut allocates its lists. */
+  @Test
+  void commitOfTheLastCutAndADiscardDecompressNoCut() {
+    int segmentCount = 2000;
+    for (int number = 1; number <= segmentCount; number++) {
+      segments.addSegment(createSegment(number, 0).build());
+    }
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(segments.listExtents().size()).isEqualTo(segmentCount);
+    assertThat(segments.takeSegments(segmentCount).size()).isEqualTo(segmentCount);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan((long) segmentCount * VNODE_COUNT / 2 * Long.BYTES);
   }
 
   /** Returns a segment with 2 rows in every second vnode. */
