@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Later records can fill the same offsets again, but the leader knows where each epoch has ended.
  */
 final class TargetPositions {
+  private static final TargetPosition UNKNOWN_END = new TargetPosition(-1, 0);
+
   private final SinkTopics topics;
   private final SinkClients clients;
   private final Map<Integer, TargetPosition> committedPositions = new HashMap<>();
@@ -84,7 +86,9 @@ final class TargetPositions {
         endOffsetsByPartition.isEmpty() ? checkedEnds : topics.fetchTargetEnds();
     for (Map.Entry<Integer, Long> entry : endOffsetsByPartition.entrySet()) {
       int epoch = getEpoch(checkedEnds, entry.getKey());
-      if (getEpoch(ends, entry.getKey()) != epoch) {
+      TargetPosition end = ends.getOrDefault(entry.getKey(), UNKNOWN_END);
+      // A former leader may still answer with its epoch, but lacks its successor's records.
+      if (end.leaderEpoch() != epoch || end.offset() < entry.getValue()) {
         throw new IOException(
             "the leader of partition %d has changed during a transaction, which is repeated"
                 .formatted(entry.getKey()));
@@ -128,6 +132,12 @@ final class TargetPositions {
     consumer.assign(positions.keySet());
     // Without the metadata that this loads, the consumer would skip the comparison.
     var _ = consumer.endOffsets(positions.keySet());
+    // A seek with the present epoch makes it discard a former leader, which would see no loss.
+    for (TopicPartition partition : positions.keySet()) {
+      int epoch = getEnd(partition.partition()).leaderEpoch();
+      consumer.seek(partition, new OffsetAndMetadata(0, Optional.of(epoch), ""));
+    }
+    var _ = consumer.endOffsets(positions.keySet());
     positions.forEach(consumer::seek);
     try {
       positions.keySet().forEach(consumer::position);
@@ -142,7 +152,7 @@ final class TargetPositions {
   }
 
   private TargetPosition getEnd(int partition) {
-    return checkedEnds.getOrDefault(partition, new TargetPosition(-1, 0));
+    return checkedEnds.getOrDefault(partition, UNKNOWN_END);
   }
 
   private static int getEpoch(Map<Integer, TargetPosition> ends, int partition) {

@@ -186,6 +186,23 @@ class KafkaSinkFaultTest {
     assertContinuesAfter(restricted, 1, 2);
   }
 
+  /** A former leader answers in this way for records that its successor has acknowledged. */
+  @Test
+  void takesNoEpochFromALeaderThatLacksTheAcknowledgedRecords() throws Exception {
+    Target target = createTarget();
+    target.topic.sendValues(0, List.of("a"));
+    KafkaSinkOptions options = KafkaSinkOptions.parseOptions(target.options, SinkContract.SCHEMA);
+    try (SinkClients clients = new SinkClients(options)) {
+      TargetPositions positions =
+          new TargetPositions(new SinkTopics(options, clients.createAdmin()), clients);
+
+      assertThat(positions.addTransaction(Map.of(0, 1L))).containsOnlyKeys(0);
+      assertThatExceptionOfType(IOException.class)
+          .isThrownBy(() -> positions.addTransaction(Map.of(0, 2L)))
+          .withMessageContaining("has changed during a transaction");
+    }
+  }
+
   @Test
   void commitsNothingAfterItsProgressTopicWasCreatedAgain() throws Exception {
     Target target = createTarget();
