@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None.
+**Test.** The expected failure `UnfinalizedIssuesTest.keepsAReplayPermitUntilTheFinalization`.

@@ -1,0 +1,47 @@
+package io.epochlog.coordinator.state;
+
+import io.epochlog.coordinator.state.sink.ClaimReview;
+import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.testing.ExpectedFailure;
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.rpc.proto.ChangeJobRequest;
+import org.junit.jupiter.api.Test;
+import io.epochlog.core.feature.FeatureLevel;
+import static org.assertj.core.api.Assertions.assertThat;
+/** The known issues of a cluster whose upgrade is not finalized. */
+class UnfinalizedIssuesTest extends StateMachineFixture {
+  @Override
+  FeatureLevel getInitialFeatureLevel() {
+    return FeatureLevel.V0_3;
+  }
+
+  @Test
+  void keepsAReplayPermitUntilTheFinalization() {
+    ChangeJobRequest.Builder change = ChangeJobRequest.newBuilder();
+    change.getUpdateJobBuilder().getSettingsBuilder().setJobName("job");
+    change.getAdoptionBuilder().setReplayPermitCount(1);
+    applyCommand(Command.newBuilder().setChangeJob(change));
+
+    raiseFeatureLevel(FeatureLevel.LATEST);
+
+    ExpectedFailure.assertFailsWith(
+        "but was: 0", () -> assertThat(getSink().getAdoption().getReplayPermitCount()).isEqualTo(1));
+  }
+
+  @Test
+  void stopsAStoreWithRowsOfCheckpointsThatWereLostBeforeTheFinalization() {
+    raiseFeatureLevel(FeatureLevel.V0_4);
+    applyCommand(Command.newBuilder().setAcceptMetadataLoss(1_000_000));
+    startWriters();
+    commitEpoch();
+    ClaimReport claim = ClaimReport.newBuilder().addNextSequences(ROWS_PER_EPOCH).build();
+
+    ClaimVerdict verdict =
+        new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), claim).getVerdict();
+
+    ExpectedFailure.assertFailsWith(
+        "but was: ACCEPTED",
+        () -> assertThat(verdict.getVerdictCase()).isEqualTo(ClaimVerdict.VerdictCase.STOP_REASON));
+  }
+}
