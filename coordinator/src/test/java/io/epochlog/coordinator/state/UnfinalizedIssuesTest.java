@@ -1,14 +1,16 @@
 package io.epochlog.coordinator.state;
 
-import io.epochlog.coordinator.state.sink.ClaimReview;
-import io.epochlog.rpc.proto.ClaimVerdict;
-import io.epochlog.rpc.proto.ClaimReport;
-import io.epochlog.testing.ExpectedFailure;
-import io.epochlog.coordinator.proto.Command;
-import io.epochlog.rpc.proto.ChangeJobRequest;
-import org.junit.jupiter.api.Test;
-import io.epochlog.core.feature.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.sink.ClaimReview;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+
 /** The known issues of a cluster whose upgrade is not finalized. */
 class UnfinalizedIssuesTest extends StateMachineFixture {
   @Override
@@ -26,7 +28,8 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
     raiseFeatureLevel(FeatureLevel.LATEST);
 
     ExpectedFailure.assertFailsWith(
-        "but was: 0", () -> assertThat(getSink().getAdoption().getReplayPermitCount()).isEqualTo(1));
+        "but was: 0",
+        () -> assertThat(getSink().getAdoption().getReplayPermitCount()).isEqualTo(1));
   }
 
   @Test

@@ -23,20 +23,22 @@ public final class RowsFollowOrderBarriers extends Invariant {
     if (state == null || state.getSpec().getShardCount() > 1 || sink.isCoordinated()) {
       return;
     }
+    long epoch =
+        rows.stream().mapToLong(row -> job.getSavedRows().getPosition(row).epoch()).max().orElse(0);
+    long barrierEpoch = job.findBarrierBefore(epoch);
+    if (barrierEpoch == 0) {
+      return;
+    }
     List<Long> startingSequences = state.getStartingSequences(job.getLog().getAllVnodes());
-    for (SourceRow row : rows) {
-      long epoch = job.getSavedRows().getPosition(row).epoch();
-      long barrierEpoch = job.findBarrierBefore(epoch);
-      for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
-        require(
-            Math.max(sink.getHighestRowEnd(vnode), startingSequences.get(vnode))
-                >= job.getSavedRows().countRowsThrough(vnode, barrierEpoch),
-            "%s commits epoch %d before the rows of vnode %d up to barrier %d",
-            sink.getName(),
-            epoch,
-            vnode,
-            barrierEpoch);
-      }
+    for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
+      require(
+          Math.max(sink.getHighestRowEnd(vnode), startingSequences.get(vnode))
+              >= job.getSavedRows().countRowsThrough(vnode, barrierEpoch),
+          "%s commits epoch %d before the rows of vnode %d up to barrier %d",
+          sink.getName(),
+          epoch,
+          vnode,
+          barrierEpoch);
     }
   }
 }
