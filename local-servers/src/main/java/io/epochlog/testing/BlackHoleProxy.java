@@ -13,7 +13,7 @@ public final class BlackHoleProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final AtomicInteger outageCount = new AtomicInteger();
-  private final int serverPort;
+  private volatile int serverPort;
   private volatile boolean forwarding = true;
 
   /** Listens on a free port, and forwards to the server on {@code serverPort}. */
@@ -29,6 +29,11 @@ public final class BlackHoleProxy implements AutoCloseable {
   /** Returns the JDBC URL of the database {@code postgres} through this proxy. */
   public String getUrl() {
     return "jdbc:postgresql://127.0.0.1:" + listener.getLocalPort() + "/postgres";
+  }
+
+  /** Forwards later connections to {@code port}, and leaves the open ones with their server. */
+  public void redirectConnections(int port) {
+    serverPort = port;
   }
 
   /** Abandons the open connections, and those that arrive before {@link #resumeForwarding}. */

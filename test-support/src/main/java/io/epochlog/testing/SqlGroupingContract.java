@@ -11,6 +11,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryPlan;
@@ -102,6 +103,21 @@ public abstract class SqlGroupingContract {
             .contains("two splits");
       }
     }
+  }
+
+  @Test
+  void countsAnUpdateWithoutItsFormerRowOnce() throws Exception {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(0, 1));
+    try (SinkDriver driver =
+        createDriver(createOptions(/* isKeyNullable= */ false, Aggregate.LAST), claim)) {
+      driver.claimVnodes();
+      driver.addRow(0, "a", 0.5, "first").commitRows();
+      driver.addChange(Operation.UPDATE_AFTER, 0, "a", 0.25, "second").commitRows();
+    }
+
+    String group = readGroup();
+    ExpectedFailure.assertFailsWith(
+        "0.75 second", () -> assertThat(group).isEqualTo("0.25 second"));
   }
 
   /** Makes {@link #openConnection} reach a database that is not UTF-8, and returns its options. */

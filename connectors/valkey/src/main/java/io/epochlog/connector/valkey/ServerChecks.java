@@ -24,8 +24,7 @@ final class ServerChecks {
    */
   static String identifyPrimary(Jedis client, ServerAddress address)
       throws SinkException, IOException {
-    Properties info = new Properties();
-    info.load(new StringReader(client.info().replace("\\", "/")));
+    Properties info = parseInfo(client.info());
     // A server reports its append-only file as off while it loads that file.
     if (info.getProperty("loading", "0").equals("1")) {
       throw new SinkException(SinkException.Kind.RETRYABLE, address + " is loading its data", null);
@@ -41,6 +40,17 @@ final class ServerChecks {
       throw new SinkException(SinkException.Kind.REJECTED, address + " " + problem.get(), null);
     }
     return info.getProperty("run_id") + "/" + info.getProperty("master_replid");
+  }
+
+  /** Returns the id of the server's process. */
+  static String readRunId(Jedis client) throws IOException {
+    return parseInfo(client.info("server")).getProperty("run_id", "");
+  }
+
+  private static Properties parseInfo(String text) throws IOException {
+    Properties info = new Properties();
+    info.load(new StringReader(text.replace("\\", "/")));
+    return info;
   }
 
   /** Returns whether the server has a key of {@code keySpace}. It may scan every key. */

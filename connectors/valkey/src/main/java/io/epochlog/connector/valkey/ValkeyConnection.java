@@ -65,6 +65,7 @@ final class ValkeyConnection implements SinkConnection {
   private Consumer<String> stepListener = _ -> {};
   private long recordedTimeline;
   private boolean wasAccepted;
+  private boolean isUrlUnreachable;
 
   ValkeyConnection(ValkeyOptions options, SinkClaim claim, @Nullable ChangeFilter filter) {
     this.options = options;
@@ -193,7 +194,29 @@ final class ValkeyConnection implements SinkConnection {
   public List<VnodeProgress> readClaimedProgress() throws SinkException {
     List<VnodeProgress> stored =
         session.runCall(client -> readProgress(client, progressKey, claim.vnodes()));
-    return stored.equals(progress) ? stored : List.of();
+    return stored.equals(progress) && !hasOtherPrimary() ? stored : List.of();
+  }
+
+  @Override
+  public boolean hasUnreachableHost() {
+    return isUrlUnreachable;
+  }
+
+  /**
+   * An endpoint can move to a promoted replica while open connections stay with the former primary.
+   */
+  private boolean hasOtherPrimary() throws SinkException {
+    String connectedId = session.runCall(ServerChecks::readRunId);
+    try {
+      String currentId =
+          ValkeySession.runOnce(options, claim.shardIndex(), ServerChecks::readRunId);
+      isUrlUnreachable = false;
+      return !currentId.equals(connectedId);
+    } catch (SinkException _) {
+      // A server without a free client slot must not cost the sink its working connection.
+      isUrlUnreachable = true;
+      return false;
+    }
   }
 
   @Override

@@ -10,10 +10,12 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.config.LocalPorts;
+import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.ValkeyServer;
@@ -70,6 +72,36 @@ class ServerFaultTest extends ValkeyFixture {
     assertFailure(
         SinkException.Kind.FENCED, "writes were lost", driver.addRow(1, "b", 1)::commitRows);
     assertThat(client.exists("card:b")).isFalse();
+  }
+
+  @Test
+  void confirmsNothingOnceTheUrlLeadsToAnotherServer() throws Exception {
+    try (ValkeyServer promoted = new ValkeyServer(product, directory.resolve("promoted"));
+        BlackHoleProxy endpoint = new BlackHoleProxy(server.getPort())) {
+      ConnectorOptions options =
+          createUpsertOptions().withOption("url", "redis://127.0.0.1:" + endpoint.getPort());
+      SinkConnection connection = openDriver(options, SCHEMA).getConnection();
+      assertThat(connection.readClaimedProgress()).isNotEmpty();
+      assertThat(connection.hasUnreachableHost()).isFalse();
+
+      endpoint.redirectConnections(promoted.getPort());
+
+      assertThat(connection.readClaimedProgress()).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsAUrlThatRefusesNewConnections() throws Exception {
+    SinkConnection connection = openDriver(createUpsertOptions(), SCHEMA).getConnection();
+    Jedis client = openClient();
+
+    client.configSet("maxclients", "1");
+    assertThat(connection.readClaimedProgress()).isNotEmpty();
+    assertThat(connection.hasUnreachableHost()).isTrue();
+
+    client.configSet("maxclients", "100");
+    assertThat(connection.readClaimedProgress()).isNotEmpty();
+    assertThat(connection.hasUnreachableHost()).isFalse();
   }
 
   @Test
