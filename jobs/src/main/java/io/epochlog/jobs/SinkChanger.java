@@ -66,6 +66,13 @@ record SinkChanger(
           if (!allowsReplay) {
             layout.checkRowsAreInTheirShards(areRowsMoved);
           }
+          if (start.getStart() == SinkStart.START_REPLACING_SINK) {
+            job.findSink(start.getOtherSinkName())
+                .ifPresent(
+                    replaced ->
+                        TargetCheck.checkReplacement(
+                            connectors, job.getSpec(), replaced, sink.getSpec(), printer));
+          }
           boolean inheritsProgress =
               start.getStart() == SinkStart.START_REPLACING_SINK
                   && job.findSink(start.getOtherSinkName())

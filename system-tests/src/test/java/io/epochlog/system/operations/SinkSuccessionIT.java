@@ -41,6 +41,23 @@ class SinkSuccessionIT extends WarehouseFixture {
   }
 
   @Test
+  void keepsASinkWhoseSuccessorWouldStopAtAMissingColumn() throws Exception {
+    startJob(formatWarehouse());
+    pauseAndDrain();
+    String successor =
+        formatSink("successor", url, "table: events, query: \"SELECT id, id AS copy FROM log\"");
+    String file = writeFile("sink.yaml", successor);
+
+    assertThat(runRefusedCommand("sink", "add", "events", file, "--replace", "warehouse"))
+        .contains("warehouse is not replaced", "has no column \"copy\"", "ALTER TABLE");
+    assertThat(cluster.getJob().getSinks(0).getName()).isEqualTo("warehouse");
+
+    executeSql(url, "ALTER TABLE events ADD COLUMN copy bigint");
+    cluster.runCommand("sink", "add", "events", file, "--replace", "warehouse");
+    assertThat(cluster.getJob().getSinks(0).getName()).isEqualTo("successor");
+  }
+
+  @Test
   void keepsAFinishedJobUntilItsNewTargetHasHeldTheRows() throws Exception {
     submitJob(formatJob(SOURCE, formatWarehouse()) + "retention: 1h\n");
     waitForCompletion("events");

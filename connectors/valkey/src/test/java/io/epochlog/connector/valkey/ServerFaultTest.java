@@ -16,6 +16,7 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.testing.BlackHoleProxy;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import io.epochlog.testing.ValkeyServer;
@@ -102,6 +103,27 @@ class ServerFaultTest extends ValkeyFixture {
     client.configSet("maxclients", "100");
     assertThat(connection.readClaimedProgress()).isNotEmpty();
     assertThat(connection.hasUnreachableHost()).isFalse();
+  }
+
+  @Test
+  void stopsAtASumThatAnotherClientHasDeleted() throws Exception {
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 1).commitRows();
+    Jedis client = openClient();
+    client.del("card:a");
+
+    ExpectedFailure.assertFailsWith(
+        "the sum of 1 and 2 is 2",
+        () -> {
+          try {
+            driver.addRow(0, "a", 2).commitRows();
+          } catch (SinkException stop) {
+            assertThat(stop.getKind()).isEqualTo(REJECTED);
+            return;
+          }
+          String sum = client.hget("card:a", "v0");
+          assertThat(sum).withFailMessage("the sum of 1 and 2 is %s", sum).isEqualTo("3");
+        });
   }
 
   @Test
