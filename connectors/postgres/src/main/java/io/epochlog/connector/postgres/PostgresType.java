@@ -46,19 +46,6 @@ record PostgresType(
   private static final String COLUMNS_SQL =
       "SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attrelid = ";
 
-  /** Resolves the domains in a query for names, numbers, types and modifiers. */
-  private static final String BASE_TYPES_SQL =
-      """
-      WITH RECURSIVE chain (name, number, type, modifier) AS (%s
-        UNION ALL
-        SELECT name, number, typbasetype, typtypmod FROM chain JOIN pg_type ON oid = type
-        WHERE typtype = 'd')
-      SELECT name, coalesce(proname, ''), modifier, format_type(type, modifier), format_type(type, -1),
-        type::int4, typarray::int4, typdelim::text, typelem::int8, typrelid::int8
-      FROM chain JOIN pg_type ON pg_type.oid = type AND typtype <> 'd'
-        LEFT JOIN pg_proc ON pg_proc.oid = typreceive ORDER BY number
-      """;
-
   /** Returns the type of the target of each of {@code columns}. */
   static Map<ColumnMapping, PostgresType> readTargetTypes(
       Connection connection, TableName table, List<ColumnMapping> columns) throws SQLException {
@@ -90,7 +77,7 @@ record PostgresType(
     Map<String, PostgresType> typesByName = new LinkedHashMap<>();
     Statements.queryRows(
             connection,
-            BASE_TYPES_SQL.formatted(sql),
+            buildBaseTypesSql(sql),
             row ->
                 Map.entry(
                     row.getString(1),
@@ -108,7 +95,24 @@ record PostgresType(
     return typesByName;
   }
 
-  /** {@code row} is a result of {@link #BASE_TYPES_SQL}. An array's modifier is its element's. */
+  /** Resolves the domains in a query for names, numbers, types and modifiers. */
+  private static String buildBaseTypesSql(String columnsSql) {
+    return """
+      WITH RECURSIVE chain (name, number, type, modifier) AS (%s
+        UNION ALL
+        SELECT name, number, typbasetype, typtypmod FROM chain JOIN pg_type ON oid = type
+        WHERE typtype = 'd')
+      SELECT name, coalesce(proname, ''), modifier, format_type(type, modifier), format_type(type, -1),
+        type::int4, typarray::int4, typdelim::text, typelem::int8, typrelid::int8
+      FROM chain JOIN pg_type ON pg_type.oid = type AND typtype <> 'd'
+        LEFT JOIN pg_proc ON pg_proc.oid = typreceive ORDER BY number
+      """
+        .formatted(columnsSql);
+  }
+
+  /**
+   * {@code row} is a result of {@link #buildBaseTypesSql}. An array's modifier is its element's.
+   */
   private static Map<String, PostgresType> readMembers(Connection connection, ResultSet row)
       throws SQLException {
     return switch (row.getString(2)) {

@@ -19,17 +19,13 @@ final class TextInputCheck {
   /** Some input functions, such as those of tsvector and hstore, report no data exception. */
   private static final String INPUT_ERROR_STATES = "22...|42601|42602|42704|XX000";
 
-  /** Selects a decimal number that is not the shortest form of its float of type %2$s. */
-  private static final String FLOAT_CONDITION =
-      "CASE WHEN %1$s ~* '^[-+0-9.e[:space:]]+$' THEN %1$s::numeric <> %1$s::%2$s::text::numeric END";
-
   /** Whatever the currency's symbols, an exact amount keeps its significant digits. */
   private static final String MONEY_CONDITION =
-      "btrim(regexp_replace(%1$s, '[^0-9]', '', 'g'), '0') <> btrim(regexp_replace(%1$s::money::text, '[^0-9]', '', 'g'), '0')";
+      "btrim(regexp_replace(value, '[^0-9]', '', 'g'), '0') <> btrim(regexp_replace(value::money::text, '[^0-9]', '', 'g'), '0')";
 
   /** Selects a text whose offset is neither that of UTC nor the session's. */
   private static final String OFFSET_CONDITION =
-      "%1$s::timestamptz NOT IN (%1$s::timestamp AT TIME ZONE 'UTC', %1$s::timestamp::timestamptz)";
+      "value::timestamptz NOT IN (value::timestamp AT TIME ZONE 'UTC', value::timestamp::timestamptz)";
 
   /** A query for the texts of {@code type} that may be altered. */
   private record ScalarQuery(String sql, PostgresType type) {}
@@ -108,16 +104,22 @@ final class TextInputCheck {
       conditions.add("value::%s <> value::%s".formatted(name, type.sqlName()));
     }
     switch (type.receiveFunction()) {
-      case "float4recv", "float8recv" -> conditions.add(FLOAT_CONDITION.formatted("value", name));
-      case "cash_recv" -> conditions.add(MONEY_CONDITION.formatted("value"));
+      case "float4recv", "float8recv" -> conditions.add(buildFloatCondition(name));
+      case "cash_recv" -> conditions.add(MONEY_CONDITION);
       case "namerecv" -> conditions.add("value::name::text <> value COLLATE \"C\"");
       case "charrecv" ->
           conditions.add("octet_length(value) > 1 AND value::\"char\"::text <> value");
       case "date_recv" -> conditions.add("value::date <> value::timestamp");
-      case "timestamp_recv" -> conditions.add(OFFSET_CONDITION.formatted("value"));
+      case "timestamp_recv" -> conditions.add(OFFSET_CONDITION);
       default -> {}
     }
     return String.join(" OR ", conditions);
+  }
+
+  /** Selects a decimal number that is not the shortest form of its float of {@code typeName}. */
+  private static String buildFloatCondition(String typeName) {
+    return "CASE WHEN value ~* '^[-+0-9.e[:space:]]+$' THEN value::numeric <> value::%s::text::numeric END"
+        .formatted(typeName);
   }
 
   /**
