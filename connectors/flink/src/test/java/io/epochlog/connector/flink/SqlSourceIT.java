@@ -155,7 +155,7 @@ class SqlSourceIT {
     submitJob("key: [id], " + TIMED_COLUMNS);
     writeEpochs(
         writer -> {
-          for (long index = 0; index < windowCount * keyCount; index++) {
+          for (long index = 0; index < (long) windowCount * keyCount; index++) {
             long id = index % keyCount;
             Instant time = Instant.ofEpochSecond(index / keyCount);
             writer.writeRow(Operation.INSERT, row -> row.setLong(0, id).setTimestamp(1, time));
