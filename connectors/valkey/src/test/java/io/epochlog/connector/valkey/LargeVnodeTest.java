@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,22 @@ class LargeVnodeTest extends ValkeyFixture {
 
     assertThat(IntStream.range(0, KEY_COUNT))
         .allMatch(key -> client.hget("card:" + padding + key, "v0").equals("3"));
+  }
+
+  @Test
+  void servesOtherClientsBetweenTheChangesOfOneVnode() throws Exception {
+    SinkDriver driver = openDriver(createGroupedOptions(SUM), SCHEMA);
+    driver.addRow(0, "first", 1).commitRows();
+    Jedis client = openClient();
+    client.configResetStat();
+
+    IntStream.range(0, KEY_COUNT).forEach(key -> driver.addRow(0, "k" + key, 1));
+    driver.commitRows();
+
+    String statistics = client.info("commandstats");
+    ExpectedFailure.assertFailsWith(
+        "cmdstat_evalsha:calls=1,",
+        () -> assertThat(statistics).doesNotContain("cmdstat_evalsha:calls=1,"));
   }
 
   @Test

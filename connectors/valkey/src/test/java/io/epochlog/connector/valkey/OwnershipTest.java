@@ -10,12 +10,16 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
+import java.io.StringReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Properties;
 import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
 
 class OwnershipTest extends ValkeyFixture {
   private static final Schema SCHEMA = createSchema("int64");
@@ -147,6 +151,24 @@ class OwnershipTest extends ValkeyFixture {
     FakeCatalog.FakeJob second = submitShardedJob(catalog, "b", 0, 2);
     assertThat(writeRow(second).getCommittedRowCount()).isEqualTo(1);
     claimVnodes(second.createDriver(1));
+  }
+
+  /** Each sink task visits each shard four times. The SQL sinks share that check. */
+  @Test
+  void startsAShardedSinkWithAFewConnectionsForEachShard() throws Exception {
+    FakeCatalog.FakeJob job = submitShardedJob(catalog, "a", 0, 1, 2, 3);
+    Jedis client = openClient();
+    client.configResetStat();
+
+    for (int shardIndex = 0; shardIndex < 4; shardIndex++) {
+      claimVnodes(job.createDriver(shardIndex));
+    }
+
+    Properties statistics = new Properties();
+    statistics.load(new StringReader(client.info("stats")));
+    int connectionCount = Integer.parseInt(statistics.getProperty("total_connections_received"));
+    ExpectedFailure.assertFailsWith(
+        "68", () -> assertThat(connectionCount).isLessThanOrEqualTo(4 * 5));
   }
 
   private FakeCatalog.FakeJob submitShardedJob(
