@@ -6,8 +6,10 @@
 
 **Cause.** That checkpoint had no completion time, and `SinkStarts` substituted the time at which it was due, a lower bound.
 
-**Fix.** A new leader records its own start as the time of such a checkpoint. For older records, the next recorded completion is the bound.
+**Fix.** A time between that bound and the next recorded completion is refused if the checkpoint has rows. The error names the two epochs to choose from.
 
-**Cost.** A time between an unrecorded completion and the next leader starts one checkpoint early.
+**Rejected.** The first fix let a new leader record its own start as the completion. Another tester showed the opposite error: a checkpoint that a consumer had printed before the crash was delivered from a later time, and its latency was invented. Neither bound is the time.
 
-**Test.** `SinkStartsTest`, `CompletionTimeTest.newLeaderRecordsAMissingCompletionTime`.
+**Cost.** Such a time needs a second command.
+
+**Test.** `SinkStartsTest`.

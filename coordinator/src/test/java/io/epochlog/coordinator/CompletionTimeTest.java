@@ -39,19 +39,6 @@ class CompletionTimeTest {
         .matches(CheckpointRecord::hasCompletedAtMs);
   }
 
-  @Test
-  void newLeaderRecordsAMissingCompletionTime() {
-    completeCheckpoint();
-    long completedAtMillis = getHistory().getFirst().getCompletedAtMs();
-
-    coordinator.refuseNextEntry();
-    coordinator.restartLeadership();
-    coordinator.runFor(Duration.ofSeconds(1));
-
-    assertThat(getHistory().getFirst().getCompletedAtMs())
-        .isBetween(completedAtMillis, completedAtMillis + 1000);
-  }
-
   private void completeCheckpoint() {
     coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
     coordinator.sendReport(coordinator.awaitBarrier("worker-1"));

@@ -1,6 +1,5 @@
 package io.epochlog.jobs;
 
-import com.google.common.collect.Streams;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.admin.EpochPoints;
 import io.epochlog.core.feature.FeatureLevel;
@@ -79,13 +78,25 @@ public record SinkStarts(
     return 1;
   }
 
-  /** A checkpoint without a recorded time is only known to precede the next one that has one. */
+  /**
+   * Refuses {@code time} if a checkpoint with rows may have completed on either side of it. One
+   * without a recorded time has completed after it was due, and before the next that has one.
+   */
   static Optional<CheckpointRecord> findLastCheckpointBefore(
       List<CheckpointRecord> history, Instant time) {
-    return Streams.findLast(
-        history.stream()
-            .filter(CheckpointRecord::hasCompletedAtMs)
-            .takeWhile(record -> getTime(record).isBefore(time)));
+    List<CheckpointRecord> earlier =
+        history.stream().takeWhile(record -> getTime(record).isBefore(time)).toList();
+    List<CheckpointRecord> ambiguous =
+        earlier.reversed().stream()
+            .takeWhile(record -> !record.hasCompletedAtMs())
+            .filter(record -> record.getRowCount() > 0)
+            .toList();
+    if (!ambiguous.isEmpty()) {
+      throw new CommandException(
+          "the leader stopped before it recorded whether epoch %1$d completed before %2$s; start at epoch:%1$d to include its rows, or at epoch:%3$d to omit them"
+              .formatted(ambiguous.getLast().getEpoch(), time, ambiguous.getLast().getEpoch() + 1));
+    }
+    return earlier.isEmpty() ? Optional.empty() : Optional.of(earlier.getLast());
   }
 
   private static Instant getTime(CheckpointRecord record) {

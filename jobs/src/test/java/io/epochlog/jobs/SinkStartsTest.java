@@ -1,6 +1,7 @@
 package io.epochlog.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.rpc.proto.CheckpointRecord;
 import java.time.Instant;
@@ -13,7 +14,7 @@ class SinkStartsTest {
   private static final List<CheckpointRecord> HISTORY =
       List.of(
           CheckpointRecord.newBuilder().setEpoch(7).setDueAtMs(1000).setCompletedAtMs(1010).build(),
-          CheckpointRecord.newBuilder().setEpoch(8).setDueAtMs(2000).build(),
+          CheckpointRecord.newBuilder().setEpoch(8).setDueAtMs(2000).setRowCount(5).build(),
           CheckpointRecord.newBuilder()
               .setEpoch(9)
               .setDueAtMs(3000)
@@ -21,10 +22,18 @@ class SinkStartsTest {
               .build());
 
   @ParameterizedTest
-  @CsvSource({"5000, 7", "11000, 7", "11001, 9"})
-  void skipsNoCheckpointThatMayHaveCompletedLater(long timeMillis, long expectedEpoch) {
+  @CsvSource({"1500, 7", "2000, 7", "11001, 9"})
+  void findsTheLastCheckpointBeforeAnUnambiguousTime(long timeMillis, long expectedEpoch) {
     assertThat(SinkStarts.findLastCheckpointBefore(HISTORY, Instant.ofEpochMilli(timeMillis)))
         .map(CheckpointRecord::getEpoch)
         .contains(expectedEpoch);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2001", "5000", "11000"})
+  void refusesATimeAroundWhichACheckpointMayHaveCompleted(long timeMillis) {
+    assertThatThrownBy(
+            () -> SinkStarts.findLastCheckpointBefore(HISTORY, Instant.ofEpochMilli(timeMillis)))
+        .hasMessageContainingAll("epoch:8 to include", "epoch:9 to omit");
   }
 }

@@ -65,7 +65,10 @@ class ReplayModelIT {
             event == Event.PAUSE_SINKS
                 ? positions.getLast()
                 : positions.get(random.nextInt(positions.size()));
-        addSink(skippedRowCounts.size() % 2 == 0 ? "epoch:" + start.epoch : start.time.toString());
+        addSink(
+            skippedRowCounts.size() % 2 == 0 || isAfterUntimedCheckpoint(start.time)
+                ? "epoch:" + start.epoch
+                : start.time.toString());
         skippedRowCounts.add(start.rowCount);
         runSinkCommand(event == Event.PAUSE_SINKS ? "resume" : "rewind");
         writeRows(writer);
@@ -112,6 +115,20 @@ class ReplayModelIT {
     cluster.runCommand("sink", "wait", TestCluster.JOB_NAME, "sink2");
 
     assertThat(readCards(2, 0)).isEqualTo(readCards(0, 0));
+  }
+
+  /** Such a time is refused, because a killed leader has not recorded a completion around it. */
+  private boolean isAfterUntimedCheckpoint(Instant time) {
+    return cluster.getAdmin().getHistory(TestCluster.JOB_NAME, 0).reversed().stream()
+        .takeWhile(
+            record ->
+                !record.hasCompletedAtMs()
+                    || !Instant.ofEpochMilli(record.getCompletedAtMs()).isBefore(time))
+        .anyMatch(
+            record ->
+                !record.hasCompletedAtMs()
+                    && record.getRowCount() > 0
+                    && Instant.ofEpochMilli(record.getDueAtMs()).isBefore(time));
   }
 
   /** A released epoch does not show this, because an idle vnode releases epochs without rows. */

@@ -23,11 +23,6 @@ public final class CompletionRecorder {
     this.term = term;
     this.log = log;
     this.backgroundCommands = backgroundCommands;
-    // The previous leader has stopped before it recorded the time, of which this is an upper bound.
-    log.getHistory()
-        .findLastRecord()
-        .filter(checkpoint -> !checkpoint.hasCompletedAtMs())
-        .ifPresent(checkpoint -> recordCompletion(checkpoint.getEpoch()));
   }
 
   /** Records the current time as the completion of the checkpoint of {@code epoch}. */
