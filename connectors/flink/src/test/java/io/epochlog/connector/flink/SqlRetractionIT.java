@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +50,11 @@ class SqlRetractionIT {
   private static final String COLUMNS = KEYLESS_COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED";
   private static final String COPY = "SELECT * FROM changes";
   private static final String SUMS = "SELECT id, SUM(total), SUM(fees) FROM changes GROUP BY id";
+  private static final String LIMITED_TOTALS =
+      """
+        SELECT a.id, a.total, b.fees FROM (SELECT id, SUM(total) AS total FROM changes GROUP BY id) a
+        JOIN (SELECT id, MAX(fees) AS fees FROM changes GROUP BY id) b ON a.id = b.id WHERE a.total <= b.fees
+        """;
   private static final String START_WITHOUT_STATE = ", 'sink.start-without-state' = 'true'";
   private static final int END_OF_INPUT = Integer.MAX_VALUE;
 
@@ -80,16 +86,22 @@ class SqlRetractionIT {
   @Test
   void joinRetractsARowThatStopsMeetingItsCondition() throws Exception {
     setInserts("+I[1, 60, 100]", "+I[2, 60, 100]", "+I[1, 60, 100]", "+I[2, 10, 100]");
-    String query =
-        """
-        SELECT a.id, a.total, b.fees FROM (SELECT id, SUM(total) AS total FROM changes GROUP BY id) a
-        JOIN (SELECT id, MAX(fees) AS fees FROM changes GROUP BY id) b ON a.id = b.id WHERE a.total <= b.fees
-        """;
 
-    runAndStop(COLUMNS, query, 2);
-    runToEnd(COLUMNS, "", query);
+    runAndStop(COLUMNS, LIMITED_TOTALS, 2);
+    runToEnd(COLUMNS, "", LIMITED_TOTALS);
 
     assertThat(readCurrentRows()).containsExactly("[2, 70, 100]");
+  }
+
+  @Test
+  void planOfRelease04RetractsARowThatStopsMeetingAJoinCondition() throws Exception {
+    setInserts("+I[1, 60, 100]", "+I[1, 60, 100]");
+    String options = ", 'plan-version' = '0.4'";
+    stopAtIndex(startJob(COLUMNS, options, LIMITED_TOTALS, 1), 1);
+    runToEnd(COLUMNS, options, LIMITED_TOTALS);
+    List<String> rows = readCurrentRows();
+
+    ExpectedFailure.assertFailsWith("[1, 60, 100]", () -> assertThat(rows).isEmpty());
   }
 
   /** An outer join sends each update as a delete and an insert. */
