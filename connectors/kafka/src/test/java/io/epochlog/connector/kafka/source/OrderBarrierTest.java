@@ -5,6 +5,7 @@ import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
@@ -12,6 +13,7 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import java.io.IOException;
@@ -270,6 +272,27 @@ class OrderBarrierTest {
 
         assertThat(job.updateJob(setup).orderBarrier()).isFalse();
       }
+    }
+  }
+
+  @Test
+  void addsATopicWithOtherKeysAfterRetentionHasRemovedSavedRecords() throws Exception {
+    setup.setOption("key_order_check", "source");
+    sendRow(1, 1, 1);
+    try (KafkaTopic added = new KafkaTopic(cluster, 1);
+        SourceJob job = submitJob(KEY_ORDER)) {
+      added.sendValues(0, List.of(formatRow(2, 1)));
+      job.resumeJob().pollRows(1);
+      topic.deleteRecords(1, 1);
+      ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
+      job.updateJob(
+          setup.setOption("key_order_check").setOption("topic", topic.getName(), added.getName()));
+
+      ExpectedFailure.assertFailsWith(
+          "Kafka may have removed saved records",
+          () ->
+              assertThatCode(() -> job.createSource().checkUpdatedInput(previous))
+                  .doesNotThrowAnyException());
     }
   }
 
