@@ -70,6 +70,18 @@ public final class CheckpointHistory {
     return recentRecords.isEmpty() ? Optional.empty() : Optional.of(recentRecords.getLast());
   }
 
+  /** Returns the epoch before the oldest of the history if none of those has rows. */
+  public long findLastEpochWithRows(Epoch committedEpoch) {
+    long epoch = committedEpoch.value();
+    for (CheckpointRecord record : getRecordsAfter(new Epoch(0)).reversed()) {
+      if (record.getRowCount() > 0) {
+        break;
+      }
+      epoch = record.getEpoch() - 1;
+    }
+    return epoch;
+  }
+
   /** Returns whether the checkpoint that follows {@code epoch} may have been evicted. */
   public boolean isEvictedAfter(Epoch epoch) {
     return getRecordCount() == CAPACITY && findIndexAfter(epoch.value() + 1) == firstIndex;

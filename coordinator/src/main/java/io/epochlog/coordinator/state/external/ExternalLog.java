@@ -502,19 +502,7 @@ public final class ExternalLog {
         chains.findLastChainEpoch(runId),
         runId == 0 || chains.hasPreparedOfOtherRun(runId)
             ? log.getCommittedEpoch().value()
-            : findLastEpochWithRows());
-  }
-
-  /** Returns the epoch before the oldest of the history if none of those has rows. */
-  private long findLastEpochWithRows() {
-    long epoch = log.getCommittedEpoch().value();
-    for (CheckpointRecord record : log.getHistory().getRecordsAfter(new Epoch(0)).reversed()) {
-      if (record.getRowCount() > 0) {
-        break;
-      }
-      epoch = record.getEpoch() - 1;
-    }
-    return epoch;
+            : log.getHistory().findLastEpochWithRows(log.getCommittedEpoch()));
   }
 
   /** A sink that release 0.1.0 stored has no list of requirements. */
