@@ -54,7 +54,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -315,33 +314,10 @@ public final class ReaderController {
         .toList();
   }
 
-  /**
-   * Returns the shards whose state an administrator cannot have judged, so that the flags of a
-   * rewind must not apply to them. If any shard has stopped the sink, the flags answer that stop.
-   * Otherwise they are for the shards that follow the rewind at once, or for the only one.
-   */
+  /** See {@link UnjudgedShards}. */
   public List<Integer> listUnjudgedShards() {
     followGeneration();
-    int shardCount = sink.getSpec().getShardCount();
-    IntPredicate isJudged =
-        sink.getClaims().hasContradiction(log.getAllVnodes())
-            ? index ->
-                sink.getClaims().hasContradiction(log.getAllVnodes().getPart(index, shardCount))
-            : _ -> shardCount == 1 || !sink.isPaused();
-    return IntStream.range(0, shardCount)
-        .filter(index -> !isJudged.test(index) || isUnreachable(index))
-        .boxed()
-        .toList();
-  }
-
-  private boolean isUnreachable(int shardIndex) {
-    List<SinkTaskSession> shardSinkTasks =
-        sinkTasks.stream()
-            .filter(sinkTask -> sinkTask.getSinkTask().shardIndex() == shardIndex)
-            .toList();
-    return log.needsReaders(sink)
-        && !shardSinkTasks.isEmpty()
-        && shardSinkTasks.stream().allMatch(SinkTaskSession::hasConnectionFailed);
+    return new UnjudgedShards(log, sink, sinkTasks).listIndexes();
   }
 
   /** Adds the state of the sink tasks to {@code status}. */
