@@ -3,6 +3,7 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,20 @@ class AbandonedAttemptTest extends ExternalRunFixture {
 
     commitCheckpoint(markStored(stored, EMBEDDED));
     assertThat(coordinator.getJob().getSavedRows()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void replaysBesideACandidateThatFillsTheShare() {
+    prepareAndClose(EMBEDDED, fetchStart(EMBEDDED), ROW_COUNT);
+    ScriptedAttempt successor = openWriter(EMBEDDED);
+    for (int index = 0; index < 150; index++) {
+      successor.pollCredit(/* backpressured= */ true);
+      coordinator.runFor(Duration.ofMillis(300));
+    }
+
+    ExpectedFailure.assertFailsWith(
+        "LogClient.discardPendingCheckpoint",
+        () -> assertThat(coordinator.getJob().getLastError()).isEmpty());
   }
 
   @Test

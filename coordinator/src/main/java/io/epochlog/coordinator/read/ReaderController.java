@@ -48,7 +48,6 @@ import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -63,13 +62,6 @@ import org.jspecify.annotations.Nullable;
  * leader, because sink tasks act only on committed state.
  */
 public final class ReaderController {
-  /** The states of sink tasks, in the order in which they decide the state of the sink. */
-  private static final List<SinkTaskState> STATES_BY_SEVERITY =
-      List.of(
-          SinkTaskState.SINK_TASK_STOPPED,
-          SinkTaskState.SINK_TASK_RETRYING,
-          SinkTaskState.SINK_TASK_STARTING);
-
   private static final ReportSinkTaskResponse FENCED =
       ReportSinkTaskResponse.newBuilder().setFenced(true).build();
 
@@ -363,22 +355,7 @@ public final class ReaderController {
         sink.isPaused()
             && !sinkTasks.isEmpty()
             && sinkTasks.stream().allMatch(SinkTaskSession::areCommitsSettled));
-    STATES_BY_SEVERITY.stream()
-        .flatMap(state -> sinkTasks.stream().filter(sinkTask -> sinkTask.getState() == state))
-        .findFirst()
-        .ifPresent(
-            sinkTask ->
-                status
-                    .setState(
-                        sinkTask
-                            .getState()
-                            .name()
-                            .replace("SINK_TASK_", "")
-                            .toLowerCase(Locale.ROOT))
-                    .setLastError(sinkTask.getError()));
-    if (sinkTasks.stream().anyMatch(SinkTaskSession::hasRefusedTarget)) {
-      status.setUnverified(true);
-    }
+    SinkTaskStates.describeWorstState(sinkTasks, status);
     if (!status.getLastError().isEmpty() && sink.getOptionHistory().isReplaying()) {
       status.setLastError(
           "%s; the sink is delivering lost rows with the options and columns of their first commit; if those no longer fit the target, run: epochlog sink rewind %s %s --current-options"

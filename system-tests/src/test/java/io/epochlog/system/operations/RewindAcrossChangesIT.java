@@ -20,7 +20,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A database is restored to a state from before a change of its sink or of the schema. */
 class RewindAcrossChangesIT {
-  private static final String SINK = "{name: warehouse, type: sqlite, path: warehouse.db, %s}";
   private static final String JOB =
       """
       name: events
@@ -31,7 +30,7 @@ class RewindAcrossChangesIT {
       backlog_cap: 1GiB
       schema: {key: [id], columns: [{name: id, type: int64}, {name: hits, type: int64}]}
       source: {type: file, path: input.jsonl, rows_per_second: 200}
-      sinks: [%s]
+      sinks: [{name: warehouse, type: sqlite, path: warehouse.db, table: january, mode: upsert}]
       """;
 
   @RegisterExtension
@@ -50,7 +49,7 @@ class RewindAcrossChangesIT {
               "CREATE TABLE %s (id integer PRIMARY KEY, hits integer, tier text DEFAULT 'gold')"
                   .formatted(table));
     }
-    cluster.submitJob(JOB.formatted(SINK.formatted("table: january, mode: upsert")));
+    cluster.submitJob(JOB);
     waitForNewCommits();
     getDatabase().executeSql("VACUUM INTO '" + getPath("backup.db") + "'");
     waitForNewCommits();
@@ -101,7 +100,10 @@ class RewindAcrossChangesIT {
   }
 
   private void changeSink(String command, String options, String... flags) throws IOException {
-    Path file = Files.writeString(getPath("sink.yaml"), SINK.formatted(options));
+    Path file =
+        Files.writeString(
+            getPath("sink.yaml"),
+            "{name: warehouse, type: sqlite, path: warehouse.db, " + options + "}");
     cluster.runCommand(
         ObjectArrays.concat(
             new String[] {"sink", command, "events", file.toString()}, flags, String.class));

@@ -7,6 +7,7 @@ import io.epochlog.coordinator.state.blob.BlobTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Discards the attempts of an outside engine whose segments no stored checkpoint needs. */
 final class AttemptReclaimer {
@@ -124,6 +125,31 @@ final class AttemptReclaimer {
     }
   }
 
+  /**
+   * Returns the earlier attempts with vnodes of {@code successor} that should give it their disk
+   * space: all that no checkpoint names, or else the oldest replaced candidates. Those are taken
+   * until they match what it has written, so repeated calls free at most about twice its need.
+   */
+  List<Attempt> selectAttemptsToDiscard(Attempt successor, Predicate<Attempt> isAbandoned) {
+    List<Attempt> discardable =
+        attempts.listAttempts().stream()
+            .filter(attempt -> attempt.getNumber() < successor.getNumber())
+            .filter(attempt -> attempt.getVnodes().overlaps(successor.getVnodes()))
+            .filter(attempt -> attempt.getStagedBytes() > 0 && isDiscardable(attempt))
+            .filter(isAbandoned)
+            .toList();
+    if (!discardable.stream().allMatch(this::isPending)) {
+      return discardable.stream().filter(attempt -> !isPending(attempt)).toList();
+    }
+    int count = 0;
+    for (long freedBytes = 0;
+        count < discardable.size() && freedBytes <= successor.getWrittenBytes();
+        count++) {
+      freedBytes += discardable.get(count).getStagedBytes();
+    }
+    return discardable.subList(0, count);
+  }
+
   void discardAttempt(Attempt attempt) {
     attempt.getStagedCuts().listExtents().forEach(blobs::releaseExtent);
     blobs.closeBlobs(log, attempt.getNumber());
@@ -150,7 +176,7 @@ final class AttemptReclaimer {
         && !log.getChains().hasCandidateAfter(attempt, log.getCommittedEpoch().value());
   }
 
-  boolean isPending(Attempt attempt) {
+  private boolean isPending(Attempt attempt) {
     return log.getChains().isPreparedAfter(attempt, log.getCommittedEpoch().value());
   }
 }

@@ -254,29 +254,9 @@ public final class ExternalLog {
     }
   }
 
-  /**
-   * Returns the earlier attempts with vnodes of {@code successor} that should give it their disk
-   * space: all that no checkpoint names, or else the oldest replaced candidates. Those are taken
-   * until they match what it has written, so repeated calls free at most about twice its need.
-   */
+  /** See {@link AttemptReclaimer#selectAttemptsToDiscard}. */
   public List<Attempt> selectAttemptsToDiscard(Attempt successor, Predicate<Attempt> isAbandoned) {
-    List<Attempt> discardable =
-        attempts.listAttempts().stream()
-            .filter(attempt -> tracksCandidates && attempt.getNumber() < successor.getNumber())
-            .filter(attempt -> attempt.getVnodes().overlaps(successor.getVnodes()))
-            .filter(attempt -> attempt.getStagedBytes() > 0 && reclaimer.isDiscardable(attempt))
-            .filter(isAbandoned)
-            .toList();
-    if (!discardable.stream().allMatch(reclaimer::isPending)) {
-      return discardable.stream().filter(attempt -> !reclaimer.isPending(attempt)).toList();
-    }
-    int count = 0;
-    for (long freedBytes = 0;
-        count < discardable.size() && freedBytes <= successor.getWrittenBytes();
-        count++) {
-      freedBytes += discardable.get(count).getStagedBytes();
-    }
-    return discardable.subList(0, count);
+    return tracksCandidates ? reclaimer.selectAttemptsToDiscard(successor, isAbandoned) : List.of();
   }
 
   /** Has no effect if a checkpoint of {@code writer} was prepared since the proposal. */
