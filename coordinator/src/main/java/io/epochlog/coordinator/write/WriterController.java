@@ -436,7 +436,7 @@ public final class WriterController {
 
   private void completeCheckpoint(WriterGeneration current) {
     checkpoints.recordCommit(current.getBarrierEpoch());
-    current.closeCheckpoint(polls);
+    current.closeCheckpoint(polls, log.getSpec().getSource().getRowsPerSecond());
     changeState(new WriterState.Running(current));
     onCheckpoint.run();
     reportReplies.releaseAll();
