@@ -41,6 +41,20 @@ class UnreachableHostTest {
   }
 
   @Test
+  void reportsTheHostUntilNewSinkTasksHaveCheckedTheStore() {
+    coordinator.runFor(Duration.ofSeconds(2));
+    coordinator.stopDelivery();
+    coordinator.runFor(Duration.ofSeconds(2));
+    assertThat(coordinator.getJob().getSinks(0).getHostUnreachable()).isTrue();
+
+    coordinator.setHostUnreachable(false);
+    coordinator.startDelivery();
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(coordinator.getJob().getSinks(0).getHostUnreachable()).isFalse();
+  }
+
+  @Test
   void releasesRowsAfterTheRetentionIfDisksAreShort() {
     for (int index = 0; index < 4; index++) {
       coordinator

@@ -168,7 +168,7 @@ public final class ReaderController {
 
   /** Returns whether a host of the sink's store does not answer, and may have been promoted. */
   public boolean hasUnreachableHost() {
-    return retention.hasProvisionalConfirmation();
+    return retention.hasUnreachableHost();
   }
 
   /** Returns the stored bytes from the log's start that {@link #shortenRetention} can release. */
@@ -395,8 +395,7 @@ public final class ReaderController {
     scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
     sinkTask.recordReport(report, truncations);
     if (!sink.getSpec().getCoordinated()) {
-      retention.recordConfirmation(
-          sinkTask.getRange(), report.getConfirmedTimeMs(), report.getHostUnreachable());
+      retention.recordReport(sinkTask.getRange(), report);
     }
     if (!report.hasClaim() || sinkTask.mayPrecedeTruncation(report)) {
       return completedFuture(createSinkTaskResponse(sinkTask).build());

@@ -11,7 +11,9 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -35,6 +37,10 @@ final class RetentionController {
   private final CommandQueue commands;
   private final Map<VnodeRange, Long> confirmedTimesMillis = new LinkedHashMap<>();
   private final Map<VnodeRange, Long> provisionalTimesMillis = new LinkedHashMap<>();
+
+  /** The vnodes whose last check found an unreachable host. They outlast a generation. */
+  private final BitSet unreachableHostVnodes = new BitSet();
+
   private long lastStepActiveNanos;
   private boolean commandInFlight;
 
@@ -57,8 +63,21 @@ final class RetentionController {
     lastStepActiveNanos = term.getActiveNanos();
   }
 
+  /** Records the last check of the sink task that has {@code vnodes}. */
+  void recordReport(VnodeRange vnodes, ReportSinkTaskRequest report) {
+    recordConfirmation(vnodes, report.getConfirmedTimeMs(), report.getHostUnreachable());
+    if (report.getFailoverSuspected()) {
+      // The sink task has checked its store, although it may have confirmed no time yet.
+      unreachableHostVnodes.set(vnodes.start(), vnodes.end(), report.getHostUnreachable());
+    }
+  }
+
   /** Records that the store held the committed rows of {@code vnodes} at {@code timeMillis}. */
   void recordConfirmation(VnodeRange vnodes, long timeMillis, boolean isProvisional) {
+    // A sink task that has not checked its store yet reports the time 0 and no unreachable host.
+    if (isProvisional || timeMillis > 0) {
+      unreachableHostVnodes.set(vnodes.start(), vnodes.end(), isProvisional);
+    }
     if (isProvisional) {
       provisionalTimesMillis.merge(vnodes, timeMillis, Math::max);
     } else {
@@ -67,8 +86,13 @@ final class RetentionController {
     }
   }
 
+  /** Returns whether the last check of some vnodes, in any generation, was provisional. */
+  boolean hasUnreachableHost() {
+    return !unreachableHostVnodes.isEmpty();
+  }
+
   /** Returns whether the last confirmation of some vnodes is provisional. */
-  boolean hasProvisionalConfirmation() {
+  private boolean hasProvisionalConfirmation() {
     return !provisionalTimesMillis.isEmpty();
   }
 
