@@ -14,4 +14,4 @@ The evidence can lie in a later response. An omission needs a time without a lea
 
 **Cost.** One more pass over the batch headers. A transaction of an ended leader epoch that spans responses is fetched twice, and waits for an open transaction that hides its marker. Neither is measured.
 
-**Test.** `MarkerCheckTest`, `KafkaSourceTest.savesATransactionWhoseMarkerIsNotFetchedWithTheOffset`.
+**Test.** `MarkerCheckTest`, `SavedOffsetsTest.savesATransactionWhoseMarkerIsNotFetchedWithTheOffset`.

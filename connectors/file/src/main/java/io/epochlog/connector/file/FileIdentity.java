@@ -2,11 +2,16 @@ package io.epochlog.connector.file;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Locations;
 import io.epochlog.client.connector.MemoryAccount;
+import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileOffset.Position;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -68,8 +73,9 @@ final class FileIdentity {
       Map<Long, Optional<Long>> fingerprintsBySize = new HashMap<>();
       for (ListedFile listed : comparesAll ? listedBySize.values() : listedBySize.get(sizeBytes)) {
         if (fingerprintsBySize
-            .computeIfAbsent(listed.sizeBytes, size -> FileSizes.readFingerprint(file, size))
-            .equals(Optional.of(listed.fingerprint))) {
+                .computeIfAbsent(listed.sizeBytes, size -> FileSizes.readFingerprint(file, size))
+                .equals(Optional.of(listed.fingerprint))
+            && hasRecordWithin(file, listed.sizeBytes, options, other.schema())) {
           return Optional.of("file %s, which has the lines of %s".formatted(file, listed.path));
         }
       }
@@ -93,6 +99,35 @@ final class FileIdentity {
       }
     }
     return Optional.empty();
+  }
+
+  /** Unrelated files begin with the bytes of one that has only their header. */
+  private static boolean hasRecordWithin(
+      Path file, long byteCount, FileOptions options, Schema schema) {
+    Split split =
+        new Split(file.toAbsolutePath().toString(), new VnodeRange(0, 1), ByteString.EMPTY);
+    RowBatch rows = new RowBatch(schema);
+    try (SourceReader reader =
+        new FileSourceReader(options, schema, List.of(split), MemoryAccount.UNLIMITED)) {
+      while (rows.getRowCount() == 0
+          && reader.getUnfinishedSplitCount() > 0
+          && reader.getErrors().isEmpty()) {
+        reader.pollRows(rows, 1, Long.MAX_VALUE);
+      }
+      if (rows.getRowCount() == 0) {
+        // A file that cannot be parsed with these options may have records.
+        return !reader.getErrors().isEmpty();
+      }
+      ByteString offset = reader.getOffsets().getOrDefault(split.id(), ByteString.EMPTY);
+      return FileOffset.decode(offset).position().byteCount() <= byteCount
+          || isSameSize(file, byteCount);
+    }
+  }
+
+  /** The position counts the input as UTF-8, which can be longer than the file. */
+  private static boolean isSameSize(Path file, long byteCount) {
+    FileVersion version = FileVersion.readVersion(file);
+    return version != null && version.sizeBytes() == byteCount;
   }
 
   /** Returns whether {@code file} is readable and has the input before {@code position}. */

@@ -261,6 +261,18 @@ final class FileUpdateTest {
   }
 
   @Test
+  void takesNoFileForACopyOfOneWithOnlyAHeader() throws IOException {
+    String header = TEXT.substring(0, TEXT.indexOf('\n') + 1);
+    files.writeFile("a.csv", header).resolveOptions();
+    List<Split> splits = List.of(new Split("a.csv", new VnodeRange(0, 1), ByteString.EMPTY));
+    SourceState recorded =
+        new SourceState(files.getOptions(), splits, true, files.getSchema(), false);
+    files.writeFile("empty.csv", header).writeFile("other.csv", TEXT);
+
+    assertThat(listReplayedFiles(recorded)).containsExactly("a.csv");
+  }
+
+  @Test
   void comparesTheKeysOfSplitsThatThePathDoesNotMatch() throws IOException {
     files.writeFile("a.csv", TEXT).writeFile("moved/b.csv", TEXT).setOption("path", "*.csv");
 

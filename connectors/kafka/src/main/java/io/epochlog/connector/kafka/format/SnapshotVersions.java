@@ -14,6 +14,7 @@ public final class SnapshotVersions {
   private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
   private boolean hasLowerSavedVersion;
   private boolean adjustsVersions;
+  private boolean raisesVersions;
 
   /** Adds what {@link #writeVersions} has written. */
   public void readVersions(CodedInputStream input) throws IOException {
@@ -42,9 +43,16 @@ public final class SnapshotVersions {
     return hasLowerSavedVersion;
   }
 
-  /** Sets whether a sink orders rows by a version. It is not stored. */
-  public void setAdjustsVersions(boolean value) {
-    adjustsVersions = value;
+  /**
+   * Sets what the job's sinks need. It is not stored.
+   *
+   * @param hasVersionedSink whether a sink orders rows by a version
+   * @param mayShareKeys whether a key's events may be in several partitions. Raised versions are
+   *     equal, so only the order within one partition could tell them apart.
+   */
+  public void configureAdjustment(boolean hasVersionedSink, boolean mayShareKeys) {
+    adjustsVersions = hasVersionedSink;
+    raisesVersions = hasVersionedSink && !mayShareKeys;
   }
 
   boolean adjustsVersions() {
@@ -58,7 +66,7 @@ public final class SnapshotVersions {
   /** Returns the value to save for a streamed change that has {@code version}. */
   long resolveStreamedVersion(int column, long version) {
     long raisedVersion = Math.max(version, versionsByColumn.getOrDefault(column, version));
-    hasLowerSavedVersion |= !adjustsVersions && raisedVersion != version;
-    return adjustsVersions ? raisedVersion : version;
+    hasLowerSavedVersion |= !raisesVersions && raisedVersion != version;
+    return raisesVersions ? raisedVersion : version;
   }
 }

@@ -114,12 +114,18 @@ final class PartitionReader {
     history
         .getFields()
         .getSnapshotVersions()
-        .setAdjustsVersions(
-            guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY));
+        .configureAdjustment(
+            guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
+            options.format().allowsOtherKey()
+                && (options.getPartitionCount() > 1 || options.topicCount() > 1));
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();
     position = options.state().getPosition(split);
+    if (position.equals(options.state().getStartPosition(partition))) {
+      // The offset may be that of a deleted topic.
+      history.setOpenTransactions(List.of());
+    }
     List<Long> stageEnds = options.state().stageEndOffsets();
     limitOffset =
         stageEnds.isEmpty()

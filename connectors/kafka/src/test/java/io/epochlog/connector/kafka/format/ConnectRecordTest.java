@@ -396,7 +396,7 @@ class ConnectRecordTest {
   void raisesAChangeThatOverlapsTheSnapshotOnlyForAVersionedSink(
       boolean hasVersions, long expectedVersion) {
     DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
-    fixture.getSnapshotVersions().setAdjustsVersions(hasVersions);
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
     String event = "{'op':'%s','before':{'id':1},'after':{'id':1},'source':{'lsn':%d}}";
     assertThat(fixture.decodeText(null, event.formatted("r", 50))).isEqualTo("INSERT 1|50");
 
@@ -412,12 +412,44 @@ class ConnectRecordTest {
   void ordersTheDeleteOfAChangedPrimaryKeyBeforeItsInsert() {
     DecoderFixture fixture =
         createEventFixture("lsn int64 $event.source.lsn").setOption("debezium.full_before", "true");
-    fixture.getSnapshotVersions().setAdjustsVersions(true);
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
     String event = "{'op':'d','before':{'id':1},'source':{'lsn':50}}";
 
     assertThat(fixture.decodeText(null, event)).isEqualTo("DELETE 1|50");
     assertThat(fixture.setHeaderName("__debezium.newkey").decodeText(null, event))
         .isEqualTo("DELETE 1|49");
+  }
+
+  @Test
+  void keepsTheOrderOfOverlappingChangesWhoseKeyMayBeInSeveralPartitions() {
+    DecoderFixture fixture = createSnapshotFixtureWithOtherKey();
+
+    assertThat(fixture.decodeText(null, "{'op':'d','before':{'id':2},'source':{'lsn':40}}"))
+        .isEqualTo("DELETE 2|40");
+    assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':2},'source':{'lsn':41}}"))
+        .isEqualTo("INSERT 2|41");
+  }
+
+  @Test
+  void appliesAnOverlappingChangeOfASnapshotRowWhoseKeyMayBeInSeveralPartitions() {
+    String row =
+        createSnapshotFixtureWithOtherKey()
+            .decodeText(null, "{'op':'d','before':{'id':1},'source':{'lsn':40}}");
+
+    ExpectedFailure.assertFailsWith("DELETE 1|40", () -> assertThat(row).isEqualTo("DELETE 1|50"));
+  }
+
+  private static DecoderFixture createSnapshotFixtureWithOtherKey() {
+    DecoderFixture fixture =
+        createEventFixture("lsn int64 $event.source.lsn").setOption("debezium.full_before", "true");
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
+    assertThat(fixture.decodeText(null, "{'op':'r','after':{'id':1},'source':{'lsn':50}}"))
+        .isEqualTo("INSERT 1|50");
+    return fixture;
   }
 
   @Test

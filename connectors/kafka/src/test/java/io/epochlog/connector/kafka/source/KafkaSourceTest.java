@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
-import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.testing.KafkaCluster;
@@ -372,31 +370,6 @@ class KafkaSourceTest extends SourceContract {
     driver
         .pollRows(2)
         .pollUntil("the end of the backlog", 3, () -> !driver.getReader().hasBlockedInput());
-  }
-
-  @Test
-  void savesATransactionWhoseMarkerIsNotFetchedWithTheOffset() throws Exception {
-    SourceSetup setup = createTopic(1).setOption("properties.max.partition.fetch.bytes", "1");
-    KafkaProducer<String, String> first = topic.createProducer();
-    KafkaProducer<String, String> second = topic.createProducer();
-    for (KafkaProducer<String, String> producer : List.of(first, second)) {
-      producer.beginTransaction();
-      producer.send(topic.createRecord(0, null, formatRow(1))).get();
-    }
-    // The open second transaction hides this marker.
-    first.commitTransaction();
-    SourceDriver driver = openReader(setup.createSource(SCHEMA)).pollRows(1);
-
-    assertThat(readOpenTransactions(driver))
-        .extracting(OpenTransaction::firstOffset)
-        .containsExactly(0L);
-    second.commitTransaction();
-    driver.pollUntil("both markers", 2, () -> readOpenTransactions(driver).isEmpty());
-  }
-
-  private static List<OpenTransaction> readOpenTransactions(SourceDriver driver) {
-    return new PartitionHistory(Iterables.getOnlyElement(driver.getReader().getOffsets().values()))
-        .getOpenTransactions();
   }
 
   @Test

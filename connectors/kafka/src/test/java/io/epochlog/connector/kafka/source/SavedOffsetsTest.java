@@ -15,9 +15,11 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
+import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
 import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -170,6 +173,55 @@ class SavedOffsetsTest {
     } finally {
       fetcher.closeQueue(queue);
     }
+  }
+
+  @Test
+  void savesATransactionWhoseMarkerIsNotFetchedWithTheOffset() throws Exception {
+    setup.setOption("properties.max.partition.fetch.bytes", "1");
+    KafkaProducer<String, String> first = topic.createProducer();
+    KafkaProducer<String, String> second = topic.createProducer();
+    for (KafkaProducer<String, String> producer : List.of(first, second)) {
+      producer.beginTransaction();
+      producer.send(topic.createRecord(0, null, formatRow(1, 1))).get();
+    }
+    // The open second transaction hides this marker.
+    first.commitTransaction();
+    SourceDriver driver = submitJob(EVERY_RECORD).resumeJob().pollRows(1);
+
+    assertThat(readOpenTransactions(driver))
+        .extracting(OpenTransaction::firstOffset)
+        .containsExactly(0L);
+    second.commitTransaction();
+    driver.pollUntil("both markers", 2, () -> readOpenTransactions(driver).isEmpty());
+  }
+
+  @Test
+  void forgetsAnOpenTransactionWhoseMarkerAnAcceptedLossIncludes() throws Exception {
+    KafkaProducer<String, String> first = topic.createProducer();
+    KafkaProducer<String, String> second = topic.createProducer();
+    try (SourceJob job = new SourceJob(setup.resolveOptions(), EVERY_RECORD)) {
+      for (KafkaProducer<String, String> producer : List.of(first, second)) {
+        producer.beginTransaction();
+        producer.send(topic.createRecord(0, null, formatRow(1, 1))).get();
+      }
+      first.commitTransaction();
+      assertThat(readOpenTransactions(job.resumeJob().pollRows(1))).hasSize(1);
+      job.close();
+      second.commitTransaction();
+      first.beginTransaction();
+      long offset = first.send(topic.createRecord(0, null, formatRow(2, 1))).get().offset();
+      first.commitTransaction();
+      topic.deleteRecords(0, offset);
+
+      job.updateJob(setup.setOption("accept_loss", "1"));
+
+      assertThat(job.resumeJob().pollRows(1).getLongs(0)).containsExactly(2L);
+    }
+  }
+
+  private static List<OpenTransaction> readOpenTransactions(SourceDriver driver) {
+    return new PartitionHistory(Objects.requireNonNull(driver.getReader().getOffsets().get("0")))
+        .getOpenTransactions();
   }
 
   private SourceJob submitJob(InputRequirement... requirements) throws IOException {

@@ -69,6 +69,13 @@ public final class ChunkQueue {
     return Objects.requireNonNullElse(markers, MarkerCheck.NONE);
   }
 
+  /** Follows an accepted loss, which may include the markers of the open transactions. */
+  void forgetTransactions() {
+    if (markers != null) {
+      startMarkerCheck(List.of());
+    }
+  }
+
   /** Discards what is known about the batches after the fetch position, which may have changed. */
   void restartMarkerCheck() {
     MarkerCheck earlier = markers;

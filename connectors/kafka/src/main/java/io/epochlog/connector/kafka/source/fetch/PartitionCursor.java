@@ -301,7 +301,8 @@ final class PartitionCursor {
     PartitionPosition position = getPosition();
     int epoch = leaderEpoch.filter(_ -> offset > 0).orElse(PartitionPosition.NO_EPOCH);
     queuePosition(position.withOffset(offset, epoch, position.missingCount()));
-    restartMarkerCheck();
+    unverifiedTransaction = null;
+    queue.forgetTransactions();
     state = State.IDLE;
   }
 
