@@ -1,16 +1,21 @@
 package io.epochlog.coordinator.state;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.AddSinkRequest;
 import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.StoreIdentityMessage;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.io.ByteArrayInputStream;
@@ -114,10 +119,72 @@ class OptionHistoryTest extends StateMachineFixture {
     assertThat(getSink().toRecord().getFormerOptionsList()).isEmpty();
   }
 
+  @Test
+  void fillsANewKeyPrefixThatHasItsOwnProgressAndTimeline() {
+    updateSink("server", "key_prefix", "a:");
+    submitClaim(createClaim("valkey", "", 20).setStore(createValkeyStore("a:", 1)));
+    deliverEpoch();
+    updateSink("server", "key_prefix", "b:");
+    ClaimReport.Builder claim = createClaim("valkey", "", 0).setStore(createValkeyStore("b:", 2));
+    submitClaim(claim);
+
+    assertThat(submitClaim(claim).hasAccepted()).isTrue();
+    assertFailsWith(
+        "january", () -> assertThat(listAssignedOptions()).containsExactly("server", "b:"));
+  }
+
+  @Test
+  void stopsBeforeAReplayIntoAFormerTableOnAnotherSystem() {
+    updateSink("new-server", "events_v2");
+    requestRewind(RewindSinkRequest.newBuilder());
+    submitClaim(createClaim("8", "2", 10));
+
+    assertFailsWith("january", () -> assertThat(listAssignedOptions()).contains("events_v2"));
+  }
+
+  @Test
+  void stopsAReplayWhoseFormerTableHasAnotherProgressTable() {
+    ClaimReport.Builder original = createClaim("7", "1", 20);
+    original.getStoreBuilder().setProgressId("original");
+    ClaimReport.Builder copy = createClaim("7", "2", 10);
+    copy.getStoreBuilder().setProgressId("copy");
+    updateSink("old-server", "b.january");
+    requestRewind(RewindSinkRequest.newBuilder());
+    submitClaim(copy);
+    long generation = getReaderGeneration();
+    submitClaim(original);
+    submitClaim(copy);
+
+    assertFailsWith(
+        "but was: " + (generation + 2) + "L",
+        () -> assertThat(getReaderGeneration()).isEqualTo(generation));
+  }
+
+  @Test
+  void doesNotReplayIntoATableInWhichALaterSinkHasCommitted() {
+    NewSink.Builder laterSink = createSink(SECOND_SINK_ID);
+    laterSink.getSpecBuilder().setConnector(getSink().getSpec().getConnector());
+    updateSink("old-server", "archive");
+    claimVnodes("2", 20);
+    applyCommand(
+        Command.newBuilder()
+            .setAddSink(AddSinkRequest.newBuilder().setJobName("job").setSink(laterSink)));
+    commitEpoch();
+    truncateToHead(SECOND_SINK_ID);
+    requestRewind(RewindSinkRequest.newBuilder());
+    submitClaim(createClaim("7", "2", 10));
+
+    assertFailsWith("january", () -> assertThat(listAssignedOptions()).contains("archive"));
+  }
+
   private void updateSink(String url, String table) {
+    updateSink(url, "table", table);
+  }
+
+  private void updateSink(String url, String targetKey, String target) {
     SinkSpec.Builder spec = getSink().getSpec().toBuilder().clearConnector();
     spec.getConnectorBuilder().addOptionsBuilder().setKey("url").addValues(url);
-    spec.getConnectorBuilder().addOptionsBuilder().setKey("table").addValues(table);
+    spec.getConnectorBuilder().addOptionsBuilder().setKey(targetKey).addValues(target);
     applyCommand(
         Command.newBuilder()
             .setUpdateSink(
@@ -142,19 +209,36 @@ class OptionHistoryTest extends StateMachineFixture {
 
   /** Returns the end sequences of the accepted claim. */
   private List<Long> claimVnodes(String tableId, long nextSequence) {
+    ClaimVerdict verdict = submitClaim(createClaim("7", tableId, nextSequence));
+    assertThat(verdict.hasAccepted()).isTrue();
+    return verdict.getEndSequencesList();
+  }
+
+  private static ClaimReport.Builder createClaim(
+      String systemId, String tableId, long nextSequence) {
+    ClaimReport.Builder claim = ClaimReport.newBuilder().addNextSequences(nextSequence);
+    claim.getStoreBuilder().setSystemId(systemId).setTableName(tableId).setTableId(tableId);
+    return claim;
+  }
+
+  private static StoreIdentityMessage.Builder createValkeyStore(String keyPrefix, long timeline) {
+    return StoreIdentityMessage.newBuilder()
+        .setSystemId("valkey")
+        .setTableName(keyPrefix)
+        .setTimeline(timeline);
+  }
+
+  private ClaimVerdict submitClaim(ClaimReport.Builder claim) {
     RecordClaim.Builder command =
         RecordClaim.newBuilder()
             .setLogId(LOG_ID)
             .setSinkId(SINK_ID)
             .setGeneration(getReaderGeneration())
-            .setVnodes(VnodeRanges.toMessage(getLog().getAllVnodes()));
-    ClaimReport.Builder claim = command.getClaimBuilder().addNextSequences(nextSequence);
-    claim.getStoreBuilder().setSystemId("7").setTableName(tableId).setTableId(tableId);
+            .setVnodes(VnodeRanges.toMessage(getLog().getAllVnodes()))
+            .setClaim(claim);
     applyCommand(Command.newBuilder().setRecordClaim(command));
-    ClaimReview review =
-        new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), claim.build());
-    assertThat(review.getVerdict().hasAccepted()).isTrue();
-    return review.getVerdict().getEndSequencesList();
+    return new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), claim.build())
+        .getVerdict();
   }
 
   private void requestRewind(RewindSinkRequest.Builder request) {
