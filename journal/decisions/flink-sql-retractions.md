@@ -21,7 +21,7 @@ The planner asks with `UPDATE_BEFORE` when it chooses the query's changelog, and
 It still retracts its own stored row, because the materializer emits upserts, and because a retraction of `CURRENT_TIMESTAMP` differs from its row. It has three more rules.
 
 - It passes on the retraction of an unknown key only if the log had rows before its state began. Otherwise a change stream that begins within a table's history would subtract rows that were never added.
-- Behind a Top-N it counts replaced rows, and skips as many retractions. It also saves a displaced row as a delete. Counting for every query would let a repeated insert of a change stream outlive its delete.
+- Behind a Top-N it keeps replaced rows, and skips as many retractions, or [compares their values](../bugs/flink/top-n-with-ttl-keeps-deleted-row.md) if state can expire. It also saves a displaced row as a delete. Counting for every query would let a repeated insert of a change stream outlive its delete.
 - It holds a retraction until its key's next row, or the barrier. The halves of an update then stay adjacent, as in 0.4.0, although several subtasks send to it.
 
 `QueryOperators` finds those operators by their names. Flink tells a sink nothing else about its plan.

@@ -24,7 +24,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -55,6 +57,7 @@ class SourceModelIT {
   private static final int ROWS_PER_EPOCH = 20_000;
   private static final Map<Long, Long> SEEN_COUNTS = new ConcurrentHashMap<>();
   private static final AtomicBoolean FAILS_NEXT_ROW = new AtomicBoolean();
+  private static final AtomicInteger ALIGNED_ROW_COUNT = new AtomicInteger();
 
   private final Configuration configuration = LogFixture.createFlinkConfiguration();
   @AutoClose private LogFixture fixture;
@@ -108,19 +111,7 @@ class SourceModelIT {
     jobName = "files";
     Path directory = Files.createDirectory(fixture.getDirectory().resolve("input"));
     writeFile(directory.resolve("1.json"), 0);
-    fixture.submitJobFile(
-        Files.writeString(
-            fixture.getDirectory().resolve("files.yaml"),
-            """
-            name: files
-            parallelism: 1
-            vnodes: 256
-            backlog_cap: 1GiB
-            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]}
-            source: {type: file, path: '%s/*.json'}
-            sinks: [{name: reader, type: consumer}]
-            """
-                .formatted(directory)));
+    submitFileJob(directory, "");
     fixture.waitForJob(jobName, status -> status.getSavedRows() == KEY_COUNT);
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(2, configuration);
@@ -140,6 +131,51 @@ class SourceModelIT {
     job.getJobExecutionResult().get();
 
     assertThat(FirstSubtaskGate.SEEN_IDS).hasSize(2 * KEY_COUNT);
+  }
+
+  /** Only one subtask has rows after the first file, and their event times exceed the drift. */
+  @Test
+  void sourceWithWatermarkAlignmentEndsWithItsInput() throws Exception {
+    fixture = new LogFixture();
+    jobName = "files";
+    Path directory = Files.createDirectory(fixture.getDirectory().resolve("input"));
+    writeFile(directory.resolve("1.json"), 0);
+    Files.write(
+        directory.resolve("2.json"),
+        IntStream.rangeClosed(1, 4 * KEY_COUNT)
+            .mapToObj("{\"id\": 0, \"total\": %d000}"::formatted)
+            .toList());
+    submitFileJob(directory, ", rows_per_second: " + KEY_COUNT);
+    StreamExecutionEnvironment environment =
+        StreamExecutionEnvironment.createLocalEnvironment(2, configuration);
+    WatermarkStrategy<long[]> strategy =
+        WatermarkStrategy.<long[]>forMonotonousTimestamps()
+            .withTimestampAssigner((row, timestamp) -> row[1])
+            .withWatermarkAlignment("group", Duration.ofSeconds(1), Duration.ofMillis(50));
+    environment
+        .fromSource(createSource(), strategy, "log")
+        .map(row -> ALIGNED_ROW_COUNT.incrementAndGet())
+        .sinkTo(new DiscardingSink<>());
+
+    environment.executeAsync().getJobExecutionResult().get(2, TimeUnit.MINUTES);
+
+    assertThat(ALIGNED_ROW_COUNT).hasValue(5 * KEY_COUNT);
+  }
+
+  private void submitFileJob(Path directory, String sourceOptions) throws IOException {
+    fixture.submitJobFile(
+        Files.writeString(
+            fixture.getDirectory().resolve("files.yaml"),
+            """
+            name: files
+            parallelism: 1
+            vnodes: 256
+            backlog_cap: 1GiB
+            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]}
+            source: {type: file, path: '%s/*.json'%s}
+            sinks: [{name: reader, type: consumer}]
+            """
+                .formatted(directory, sourceOptions)));
   }
 
   private static void writeFile(Path file, int firstId) throws IOException {

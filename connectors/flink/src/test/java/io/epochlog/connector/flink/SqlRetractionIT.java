@@ -55,6 +55,12 @@ class SqlRetractionIT {
         SELECT a.id, a.total, b.fees FROM (SELECT id, SUM(total) AS total FROM changes GROUP BY id) a
         JOIN (SELECT id, MAX(fees) AS fees FROM changes GROUP BY id) b ON a.id = b.id WHERE a.total <= b.fees
         """;
+  private static final String COPY_WITH_EMPTY_TOP_N =
+      """
+        SELECT * FROM changes UNION ALL
+        SELECT id, total, id_rank FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY total DESC) AS id_rank
+          FROM changes WHERE id < 0) WHERE id_rank <= 3
+        """;
   private static final String START_WITHOUT_STATE = ", 'sink.start-without-state' = 'true'";
   private static final int END_OF_INPUT = Integer.MAX_VALUE;
 
@@ -147,6 +153,38 @@ class SqlRetractionIT {
         .last()
         .asString()
         .startsWith("-D");
+  }
+
+  /**
+   * The input repeats the changelog of a Top-N whose state has expired, so the test does not wait
+   * for a TTL. The Top-N of the plan has no input.
+   */
+  @Test
+  void topNWithStateTtlDeletesAKeyThatWasInsertedAgain() throws Exception {
+    configuration.setString("table.exec.state.ttl", "1h");
+    configuration.setString("table.exec.sink.upsert-materialize", "NONE");
+    configuration.setString("parallelism.default", "1");
+    changes =
+        List.of(
+            "+I[1, 10, 0]",
+            "+I[1, 11, 0]",
+            "-D[1, 11, 0]",
+            "+I[2, 20, 0]",
+            "+I[2, 20, 0]",
+            "-D[2, 20, 0]",
+            "+I[3, 30, 0]",
+            "+U[3, 31, 0]",
+            "-U[3, 31, 0]",
+            "+I[4, 40, 0]",
+            "+I[4, 41, 0]",
+            "-D[4, 40, 0]",
+            "+I[5, 50, 0]",
+            "+U[5, 50, 0]",
+            "-U[5, 50, 0]");
+
+    runToEnd(COLUMNS, "", COPY_WITH_EMPTY_TOP_N);
+
+    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[4, 41, 0]", "[5, 50, 0]");
   }
 
   @Test

@@ -17,7 +17,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.configuration.Configuration;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.transformations.SourceTransformation;
 import org.apache.flink.table.api.TableEnvironment;
+import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.util.CloseableIterator;
 import org.junit.jupiter.api.AutoClose;
@@ -183,6 +186,27 @@ class SqlSourceIT {
             windowCount);
 
     assertThat(windows).map(row -> row.getField(0)).containsOnly((long) keyCount);
+  }
+
+  /** Alignment would pause a subtask for which the others wait at an order barrier or the end. */
+  @Test
+  void sourceOperatorHasNoWatermarkAlignment() throws Exception {
+    submitJob("key: [id], " + TIMED_COLUMNS);
+    StreamTableEnvironment tables =
+        StreamTableEnvironment.create(StreamExecutionEnvironment.createLocalEnvironment());
+    tables.executeSql(
+        """
+        CREATE TABLE t (id BIGINT, %s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s',
+          'consumer' = 'reader', 'scan.watermark.alignment.group' = 'g', 'scan.watermark.alignment.max-drift' = '1s')
+        """
+            .formatted(EVENT_TIME_COLUMNS, fixture.getConsumerConfigFile(), jobName));
+
+    assertThat(
+            tables.toDataStream(tables.from("t")).getTransformation().getTransitivePredecessors())
+        .filteredOn(SourceTransformation.class::isInstance)
+        .map(source -> ((SourceTransformation<?, ?, ?>) source).getWatermarkStrategy())
+        .map(strategy -> strategy.getAlignmentParameters().isEnabled())
+        .containsExactly(false);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.epochlog.connector.flink.source;
 
 import java.time.Duration;
+import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceOutput;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,11 @@ final class EpochOutput<T> {
   private static final long MAX_EMPTY_SPLIT_AGE_NANOS = Duration.ofMillis(500).toNanos();
 
   private final ReaderOutput<T> output;
-  private final SourceOutput<T> recordSplit;
+  private SourceOutput<T> recordSplit;
   private @Nullable SourceOutput<T> emptySplit;
   private long emptySplitStartNanos;
+  private boolean hasInitialWatermark;
+  private boolean isRecordSplitReleased;
 
   EpochOutput(ReaderOutput<T> output) {
     this.output = output;
@@ -30,6 +33,15 @@ final class EpochOutput<T> {
   }
 
   void emitRecord(T record) {
+    if (isRecordSplitReleased) {
+      recordSplit = output.createOutputForSplit(RECORD_SPLIT_ID);
+      isRecordSplitReleased = false;
+    }
+    if (!hasInitialWatermark) {
+      // Flink treats the splits as idle until their first watermark, even without an idle timeout.
+      recordSplit.emitWatermark(new Watermark(Long.MIN_VALUE + 1));
+      hasInitialWatermark = true;
+    }
     long nowNanos = System.nanoTime();
     if (emptySplit == null || nowNanos - emptySplitStartNanos > MAX_EMPTY_SPLIT_AGE_NANOS) {
       if (emptySplit != null) {
@@ -37,8 +49,21 @@ final class EpochOutput<T> {
       }
       emptySplit = output.createOutputForSplit(EMPTY_SPLIT_ID);
       emptySplitStartNanos = nowNanos;
+      // Only a watermark would reactivate an idle subtask, and the empty split prevents that.
+      output.markActive();
     }
     recordSplit.collect(record);
+  }
+
+  /** Makes the subtask idle until its next record. No epoch may be open. */
+  void markIdle() {
+    if (!isRecordSplitReleased) {
+      recordSplit.markIdle();
+      // The split's next periodic watermark would reactivate the subtask.
+      output.releaseOutputForSplit(RECORD_SPLIT_ID);
+      isRecordSplitReleased = true;
+      output.markIdle();
+    }
   }
 
   void endEpoch() {
@@ -47,6 +72,8 @@ final class EpochOutput<T> {
       emptySplit.markIdle();
       output.releaseOutputForSplit(EMPTY_SPLIT_ID);
       emptySplit = null;
+      // The subtask is idle only if its splits are too, which restores the strategy's idle timeout.
+      output.markIdle();
     }
   }
 }

@@ -71,6 +71,10 @@ final class RecordEmitter<T> {
     output.endEpoch();
   }
 
+  void markIdle() {
+    output.markIdle();
+  }
+
   /** Returns the state for a checkpoint whose last barrier has {@code position}. */
   ReadProgress getProgress(String position) {
     return new ReadProgress(position, firstVnode, List.copyOf(Longs.asList(nextSequences)));

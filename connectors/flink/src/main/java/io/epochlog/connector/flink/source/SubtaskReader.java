@@ -66,6 +66,8 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
   private @Nullable Barrier lastBarrier;
   private @Nullable RecordEmitter<T> emitter;
   private boolean hasEnded;
+  private boolean hasProposedEnd;
+  private boolean hasReportedAlignment;
 
   SubtaskReader(
       SourceReaderContext context,
@@ -89,7 +91,12 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   /** Flink aligns watermarks by pausing the whole subtask, whose splits are not independent. */
   @Override
-  public void pauseOrResumeSplits(Collection<String> paused, Collection<String> resumed) {}
+  public void pauseOrResumeSplits(Collection<String> paused, Collection<String> resumed) {
+    if (!paused.isEmpty() && !hasReportedAlignment) {
+      hasReportedAlignment = true;
+      context.sendSourceEventToCoordinator(new EndEvent.AlignmentPause());
+    }
+  }
 
   @Override
   public void start() {
@@ -98,7 +105,11 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   @Override
   public void handleSourceEvents(SourceEvent event) {
-    if (event instanceof EndEvent endEvent) {
+    if (event instanceof EndEvent.IdleRequest) {
+      if (hasProposedEnd) {
+        requireNonNull(emitter).markIdle();
+      }
+    } else if (event instanceof EndEvent endEvent) {
       end.handleEvent(endEvent);
     } else if (event instanceof CheckpointsDisabled) {
       hasCheckpoints = false;
@@ -227,7 +238,11 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   /** The event follows the rows that are queued. */
   private void sendEndEvent(EndEvent event) {
-    addAction(() -> context.sendSourceEventToCoordinator(event));
+    addAction(
+        () -> {
+          hasProposedEnd = event instanceof EndEvent.Proposal;
+          context.sendSourceEventToCoordinator(event);
+        });
   }
 
   private void verifyRestoredRows(LogReader open) {

@@ -13,7 +13,7 @@ import org.apache.flink.api.common.typeinfo.PrimitiveArrayTypeInfo;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
-import org.apache.flink.api.java.tuple.Tuple2;
+import org.apache.flink.api.java.tuple.Tuple3;
 import org.apache.flink.runtime.state.KeyedStateBackend;
 import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.runtime.state.VoidNamespaceSerializer;
@@ -28,16 +28,17 @@ final class CurrentRows {
   /**
    * A key's row.
    *
-   * @param replacedRowCount the key's earlier rows whose retractions have not arrived
+   * @param mayPrecedeRetraction whether the row's kind permits a later retraction of an earlier row
+   * @param replacedRows the key's earlier rows whose retractions have not arrived, oldest first
    */
-  record Entry(RowData row, int replacedRowCount) {}
+  record Entry(RowData row, boolean mayPrecedeRetraction, List<RowData> replacedRows) {}
 
   private final TableKey key;
   private final TableMapper mapper;
   private final HeldRows<RowData> codec;
 
   /** The encoded entry of each key that has the current hash code. */
-  private final ValueState<List<Tuple2<byte[], Integer>>> state;
+  private final ValueState<List<Tuple3<byte[], Boolean, List<byte[]>>>> state;
 
   CurrentRows(KeyedStateStore store, Schema schema, TableKey key, TableMapper mapper) {
     this.key = key;
@@ -48,8 +49,10 @@ final class CurrentRows {
             new ValueStateDescriptor<>(
                 "current-values",
                 Types.LIST(
-                    Types.<Tuple2<byte[], Integer>>TUPLE(
-                        PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO, Types.INT))));
+                    Types.<Tuple3<byte[], Boolean, List<byte[]>>>TUPLE(
+                        PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO,
+                        Types.BOOLEAN,
+                        Types.LIST(PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO)))));
   }
 
   /** Converts the state of release 0.4.0, which has the values by the table's field indexes. */
@@ -61,7 +64,7 @@ final class CurrentRows {
         new ValueStateDescriptor<>("current-rows", new ListSerializer<>(serializer)),
         (hashCode, former) -> {
           for (RowData row : former.value()) {
-            addEntry(new Entry(row, 0));
+            addEntry(new Entry(row, /* mayPrecedeRetraction= */ false, List.of()));
           }
           former.clear();
         });
@@ -69,13 +72,14 @@ final class CurrentRows {
 
   /** Removes and returns the entry that has the key of {@code record}. */
   @Nullable Entry removeEntry(RowData record) throws IOException {
-    List<Tuple2<byte[], Integer>> entries = Objects.requireNonNullElse(state.value(), List.of());
+    List<Tuple3<byte[], Boolean, List<byte[]>>> entries =
+        Objects.requireNonNullElse(state.value(), List.of());
     for (int index = 0; index < entries.size(); index++) {
-      RowData row = mapper.readRecord(codec.decodeValues(entries.get(index).f0), 0);
+      RowData row = decodeRow(entries.get(index).f0);
       if (key.hasSameKey(row, record)) {
-        int replacedRowCount = entries.remove(index).f1;
+        Tuple3<byte[], Boolean, List<byte[]>> entry = entries.remove(index);
         state.update(entries.isEmpty() ? null : entries);
-        return new Entry(row, replacedRowCount);
+        return new Entry(row, entry.f1, entry.f2.stream().map(this::decodeRow).toList());
       }
     }
     return null;
@@ -83,9 +87,21 @@ final class CurrentRows {
 
   /** Adds an entry for a key that has none. */
   void addEntry(Entry entry) throws IOException {
-    List<Tuple2<byte[], Integer>> entries =
+    List<Tuple3<byte[], Boolean, List<byte[]>>> entries =
         Objects.requireNonNullElseGet(state.value(), () -> new ArrayList<>(1));
-    entries.add(Tuple2.of(codec.encodeValues(entry.row()), entry.replacedRowCount()));
+    List<byte[]> replacedRows = new ArrayList<>(entry.replacedRows().size());
+    entry.replacedRows().forEach(row -> replacedRows.add(codec.encodeValues(row)));
+    entries.add(
+        Tuple3.of(codec.encodeValues(entry.row()), entry.mayPrecedeRetraction(), replacedRows));
     state.update(entries);
+  }
+
+  /** Returns a copy that equals a row of {@link #removeEntry} exactly if their values are equal. */
+  RowData normalizeRow(RowData record) {
+    return decodeRow(codec.encodeValues(record));
+  }
+
+  private RowData decodeRow(byte[] values) {
+    return mapper.readRecord(codec.decodeValues(values), 0);
   }
 }

@@ -2,10 +2,13 @@ package io.epochlog.connector.flink.table;
 
 import io.epochlog.connector.flink.EpochlogSink;
 import io.epochlog.connector.flink.LogAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.ReadableConfig;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSink;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * sinks the job has now, so a grouped sink can be added at any time.
  */
 final class EpochlogTableSink implements DynamicTableSink {
+  private static final ConfigOption<Duration> STATE_TTL =
+      ConfigOptions.key("table.exec.state.ttl").durationType().defaultValue(Duration.ZERO);
+
   private final ReadableConfig options;
   private final List<TableColumn> columns;
   private final TableKey key;
@@ -133,13 +139,15 @@ final class EpochlogTableSink implements DynamicTableSink {
           .name(uid)
           .setParallelism(parallelism);
     }
+    boolean hasStateTtl =
+        !input.getExecutionEnvironment().getConfiguration().get(STATE_TTL).isZero();
     KeyedStream<RowData, Integer> keyed = input.keyBy(key, Types.INT);
     // The shuffle stays aligned, like that of EpochlogSink, which it replaces.
     ((PartitionTransformation<?>) keyed.getTransformation())
         .getPartitioner()
         .disableUnalignedCheckpoints();
     return keyed
-        .transform("Retraction generator", input.getType(), createGenerator(operators))
+        .transform("Retraction generator", input.getType(), createGenerator(operators, hasStateTtl))
         .uid(uid + ": retractions")
         .setParallelism(parallelism)
         .sinkTo(createSink().withPartitionedInput())
@@ -148,7 +156,7 @@ final class EpochlogTableSink implements DynamicTableSink {
         .setParallelism(parallelism);
   }
 
-  private RetractionGenerator createGenerator(QueryOperators operators) {
+  private RetractionGenerator createGenerator(QueryOperators operators, boolean hasStateTtl) {
     boolean isStoredPlan = isInsertOnly == null;
     PlanVersion version =
         options
@@ -166,7 +174,8 @@ final class EpochlogTableSink implements DynamicTableSink {
         new TableMapper(columns),
         new GeneratorStart(options, columns, operators, version),
         /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
-        /* hasUpdatesAsDeletes= */ operators.hasJoin());
+        /* hasUpdatesAsDeletes= */ operators.hasJoin(),
+        /* canStateExpire= */ hasStateTtl || isStoredPlan);
   }
 
   private EpochlogSink<RowData> createSink() {

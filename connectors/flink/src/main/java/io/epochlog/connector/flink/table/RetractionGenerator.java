@@ -4,6 +4,7 @@ import io.epochlog.client.embedded.LogClient;
 import io.epochlog.connector.flink.LogAddress;
 import io.epochlog.connector.flink.LogLease;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,6 +44,9 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   /** Whether a delete may be the first half of an update. */
   private final boolean hasUpdatesAsDeletes;
 
+  /** Whether a state TTL may make the query omit the retraction of a replaced row. */
+  private final boolean canStateExpire;
+
   private transient LogLease log;
   private transient TypeSerializer<RowData> serializer;
   private transient CurrentRows currentRows;
@@ -57,13 +61,15 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
       TableMapper mapper,
       GeneratorStart start,
       boolean hasLateRetractions,
-      boolean hasUpdatesAsDeletes) {
+      boolean hasUpdatesAsDeletes,
+      boolean canStateExpire) {
     this.address = address;
     this.key = key;
     this.mapper = mapper;
     this.start = start;
     this.hasLateRetractions = hasLateRetractions;
     this.hasUpdatesAsDeletes = hasUpdatesAsDeletes;
+    this.canStateExpire = canStateExpire;
   }
 
   @Override
@@ -111,10 +117,8 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     CurrentRows.Entry former = currentRows.removeEntry(record);
     if (record.getRowKind() == RowKind.INSERT || record.getRowKind() == RowKind.UPDATE_AFTER) {
       addRow(record, former);
-    } else if (former != null && former.replacedRowCount() > 0) {
-      currentRows.addEntry(new CurrentRows.Entry(former.row(), former.replacedRowCount() - 1));
     } else if (former != null) {
-      retractRow(former.row(), record.getRowKind());
+      applyRetraction(record, former);
     } else if (!hasAllKeys) {
       retractRow(serializer.copy(record), record.getRowKind());
     }
@@ -138,8 +142,15 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   }
 
   private void addRow(RowData record, CurrentRows.@Nullable Entry former) throws IOException {
-    int replacedRowCount = former != null && hasLateRetractions ? former.replacedRowCount() + 1 : 0;
-    currentRows.addEntry(new CurrentRows.Entry(record, replacedRowCount));
+    List<RowData> replacedRows = new ArrayList<>();
+    if (former != null && hasLateRetractions) {
+      replacedRows.addAll(former.replacedRows());
+      replacedRows.add(former.row());
+    }
+    // A Top-N moves a key to another rank with an UPDATE_AFTER, which a join may make an INSERT.
+    boolean mayPrecedeRetraction =
+        record.getRowKind() == RowKind.UPDATE_AFTER || hasUpdatesAsDeletes;
+    currentRows.addEntry(new CurrentRows.Entry(record, mayPrecedeRetraction, replacedRows));
     RowData retraction =
         former != null ? former.row() : pendingRetractionsByKey.remove(key.getValues(record));
     if (retraction != null) {
@@ -148,6 +159,36 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
       record.setRowKind(RowKind.UPDATE_AFTER);
     }
     emitRecord(record);
+  }
+
+  private void applyRetraction(RowData record, CurrentRows.Entry entry) throws IOException {
+    if (!entry.replacedRows().isEmpty()) {
+      RowData values = currentRows.normalizeRow(record);
+      if (isLateRetraction(values, entry)) {
+        List<RowData> remainingRows = new ArrayList<>(entry.replacedRows());
+        if (!remainingRows.remove(values)) {
+          remainingRows.remove(remainingRows.size() - 1);
+        }
+        currentRows.addEntry(
+            new CurrentRows.Entry(entry.row(), entry.mayPrecedeRetraction(), remainingRows));
+        return;
+      }
+    }
+    retractRow(entry.row(), record.getRowKind());
+  }
+
+  /**
+   * Returns whether {@code values} retracts a replaced row of {@code entry}. Without a TTL each of
+   * them is retracted, so the result does not depend on values such as {@code CURRENT_TIMESTAMP}.
+   */
+  private boolean isLateRetraction(RowData values, CurrentRows.Entry entry) {
+    if (!canStateExpire) {
+      return true;
+    }
+    boolean equalsReplacedRow = entry.replacedRows().contains(values);
+    return equalsReplacedRow == entry.row().equals(values)
+        ? entry.mayPrecedeRetraction()
+        : equalsReplacedRow;
   }
 
   private void retractRow(RowData row, RowKind kind) {

@@ -1,6 +1,5 @@
 package io.epochlog.connector.flink.table;
 
-import org.apache.flink.api.common.eventtime.WatermarkAlignmentParams;
 import org.apache.flink.api.common.eventtime.WatermarkGenerator;
 import org.apache.flink.api.common.eventtime.WatermarkGeneratorSupplier;
 import org.apache.flink.api.common.eventtime.WatermarkOutput;
@@ -21,9 +20,16 @@ final class WatermarkedTableSource extends EpochlogTableSource
     super(options, rowType, reader);
   }
 
+  /**
+   * Omits the alignment parameters. Subtasks wait for each other at an order barrier and at the end
+   * of the input, so pausing one until another's watermark advances would deadlock them.
+   */
   @Override
   public void applyWatermark(WatermarkStrategy<RowData> declared) {
-    strategy = reader.mode() == Mode.UPSERT ? new UpsertStrategy(declared) : declared;
+    strategy =
+        WatermarkStrategy.forGenerator(
+                reader.mode() == Mode.UPSERT ? new UpsertStrategy(declared) : declared)
+            .withTimestampAssigner(declared);
   }
 
   @Override
@@ -41,11 +47,6 @@ final class WatermarkedTableSource extends EpochlogTableSource
   /** Skips deletes, which have only their key. */
   private record UpsertStrategy(WatermarkStrategy<RowData> declared)
       implements WatermarkStrategy<RowData> {
-    @Override
-    public WatermarkAlignmentParams getAlignmentParameters() {
-      return declared.getAlignmentParameters();
-    }
-
     @Override
     public WatermarkGenerator<RowData> createWatermarkGenerator(
         WatermarkGeneratorSupplier.Context context) {
