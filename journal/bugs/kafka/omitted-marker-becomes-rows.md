@@ -12,6 +12,6 @@ The evidence can lie in a later response. An omission needs a time without a lea
 
 **Rejected.** Looking ahead for every transaction would double the traffic of a job at full speed.
 
-**Cost.** One more pass over the batch headers. A transaction of an ended leader epoch that spans responses is fetched twice, and waits for an open transaction that hides its marker. Neither is measured.
+**Cost.** One more pass over the batch headers. A transaction of an ended leader epoch that spans responses is fetched twice. That is not measured.
 
 **Test.** `MarkerCheckTest`, `SavedOffsetsTest.savesATransactionWhoseMarkerIsNotFetchedWithTheOffset`.

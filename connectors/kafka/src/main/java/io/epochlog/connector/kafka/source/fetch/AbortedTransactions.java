@@ -18,9 +18,11 @@ final class AbortedTransactions {
   private final Set<Long> producerIds = new HashSet<>();
 
   private final TransactionOutcomes outcomes;
+  private final int partition;
 
   AbortedTransactions(PartitionData fetched, TransactionOutcomes outcomes) {
     this.outcomes = outcomes;
+    partition = fetched.partitionIndex();
     if (fetched.abortedTransactions() != null) {
       pending.addAll(fetched.abortedTransactions());
     }
@@ -34,7 +36,7 @@ final class AbortedTransactions {
     if (!batch.isControlBatch()) {
       return !batch.isTransactional()
           || outcomes
-              .findOutcome(batch.producerId(), batch.producerEpoch())
+              .findOutcome(partition, batch.producerId(), batch.baseOffset())
               .orElse(!producerIds.contains(batch.producerId()));
     }
     for (Record marker : batch) {

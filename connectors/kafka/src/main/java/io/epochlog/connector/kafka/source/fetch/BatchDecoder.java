@@ -37,6 +37,7 @@ public final class BatchDecoder implements AutoCloseable {
   private final AbortedTransactions transactions;
   private final GapPolicy gaps;
   private final MarkerCheck markers;
+  private final TransactionOutcomes outcomes;
   private final boolean omitsContents;
   private final int leaderEpoch;
 
@@ -84,6 +85,7 @@ public final class BatchDecoder implements AutoCloseable {
       Options options) {
     this.gaps = gaps;
     this.markers = markers;
+    outcomes = options.outcomes();
     recordLimitBytes = options.recordLimitBytes();
     omitsContents = options.omitsContents();
     leaderEpoch = options.leaderEpoch();
@@ -183,7 +185,8 @@ public final class BatchDecoder implements AutoCloseable {
     }
     RecordBatch batch = batches.next();
     batch.ensureValid();
-    stopCause = markers.findStopCause(batch.baseOffset(), nextOffset).orElse(null);
+    stopCause =
+        markers.findStopCause(partition, batch.baseOffset(), nextOffset, outcomes).orElse(null);
     blockBytes =
         RecordStream.computeBlockBytes(
             batch, batchBuffer.slice(batchBuffer.position(), batch.sizeInBytes()));

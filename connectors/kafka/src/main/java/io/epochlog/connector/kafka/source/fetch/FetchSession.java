@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.Cluster;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -84,6 +86,7 @@ final class FetchSession implements AutoCloseable {
   private final Map<Node, FetchedRecords> uncheckedResponses = new HashMap<>();
 
   private final Map<Node, FetchedRecords> checkedResponses = new LinkedHashMap<>();
+  private final Set<Node> searchedNodes = new HashSet<>();
   private @Nullable CleanupConfig cleanup;
   private long configDueNanos = System.nanoTime();
   private long clusterTimeDueNanos = System.nanoTime();
@@ -245,8 +248,24 @@ final class FetchSession implements AutoCloseable {
     } else if (!unvalidated.isEmpty()) {
       requestEpochEnds(node, unvalidated);
     } else if (cleanup != null && !checkedResponses.containsKey(node) && fetcher.hasCapacity()) {
-      requestRecords(node, due, cleanup);
+      // This ends a search under another leader, so it precedes the selection.
+      due.forEach(cursor -> cursor.markValidated(getLeader(cursor).epoch));
+      requestRecords(node, selectCursors(node, due), cleanup);
     }
+  }
+
+  /** A search for a marker has another isolation level, so it alternates with the other fetches. */
+  private List<PartitionCursor> selectCursors(Node node, List<PartitionCursor> due) {
+    List<PartitionCursor> searching =
+        due.stream().filter(PartitionCursor::isSearchingMarker).toList();
+    if (searching.isEmpty() || searching.size() == due.size()) {
+      return due;
+    }
+    if (searchedNodes.remove(node)) {
+      return due.stream().filter(cursor -> !cursor.isSearchingMarker()).toList();
+    }
+    searchedNodes.add(node);
+    return searching;
   }
 
   private void handleConfig(ClientResponse response) throws IOException {
@@ -340,7 +359,6 @@ final class FetchSession implements AutoCloseable {
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
     for (PartitionCursor cursor : due) {
       Optional<Integer> leaderEpoch = getLeader(cursor).epoch;
-      cursor.markValidated(leaderEpoch);
       cursor.markRequested();
       partitions.put(
           cursor.getQueue().getPartition(),
@@ -360,7 +378,12 @@ final class FetchSession implements AutoCloseable {
                 config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
                 config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                 partitions)
-            .isolationLevel(fetcher.getIsolationLevel())
+            // Another producer's open transaction may precede the marker. A search decodes no
+            // record.
+            .isolationLevel(
+                due.getFirst().isSearchingMarker()
+                    ? IsolationLevel.READ_UNCOMMITTED
+                    : fetcher.getIsolationLevel())
             .rackId(config.getString(ConsumerConfig.CLIENT_RACK_CONFIG))
             .setMaxBytes(
                 (int) Math.min(shareBytes, config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG)));

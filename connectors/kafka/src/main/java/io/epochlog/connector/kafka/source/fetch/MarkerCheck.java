@@ -70,7 +70,10 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
 
     unmarked.addAll(openByProducer.values());
     unmarked.removeIf(
-        open -> outcomes.findOutcome(open.producerId(), open.producerEpoch()).isPresent());
+        open ->
+            outcomes
+                .findOutcome(fetched.partitionIndex(), open.producerId(), open.firstOffset())
+                .isPresent());
     return new MarkerCheck(List.copyOf(unmarked), nextOffset);
   }
 
@@ -95,7 +98,11 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
       return;
     }
     if (open != null
-        && unmarked.stream().noneMatch(known -> known.formatId().equals(open.formatId()))) {
+        && unmarked.stream()
+            .noneMatch(
+                known ->
+                    known.producerId() == open.producerId()
+                        && known.nextEpochOffset() == batch.baseOffset())) {
       batch.ensureValid();
       unmarked.add(
           new OpenTransaction(
@@ -109,21 +116,22 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
   /**
    * Says why the partition must stop at {@code offset}, before the batch at {@code batchOffset}.
    */
-  Optional<String> findStopCause(long batchOffset, long offset) {
+  Optional<String> findStopCause(
+      int partition, long batchOffset, long offset, TransactionOutcomes outcomes) {
     return openTransactions.stream()
         .filter(open -> open.lacksMarker() && open.firstOffset() <= batchOffset)
         .min(Comparator.comparingLong(OpenTransaction::firstOffset))
-        .map(open -> describeOmission(open, offset));
+        .map(open -> describeOmission(open, outcomes.formatId(partition, open), offset));
   }
 
-  private static String describeOmission(OpenTransaction open, long offset) {
+  private static String describeOmission(OpenTransaction open, String id, long offset) {
     return "Kafka has omitted the marker of the transaction of producer %d, epoch %d, between offsets %d and %d, so its outcome is unknown; find it out from the producer, add \"%s\" to %s or %s in the source, and run job update%s"
         .formatted(
             open.producerId(),
             open.producerEpoch(),
             open.firstOffset(),
             open.nextEpochOffset(),
-            open.formatId(),
+            id,
             TransactionOutcomes.COMMITTED,
             TransactionOutcomes.ABORTED,
             open.firstOffset() < offset

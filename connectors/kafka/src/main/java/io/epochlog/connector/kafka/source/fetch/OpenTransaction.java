@@ -7,11 +7,6 @@ package io.epochlog.connector.kafka.source.fetch;
  */
 public record OpenTransaction(
     long producerId, int producerEpoch, long firstOffset, long nextEpochOffset) {
-  /** Returns the transaction's entry in {@link TransactionOutcomes}. */
-  String formatId() {
-    return producerId + "/" + producerEpoch;
-  }
-
   /** Returns whether the marker is known to be omitted. */
   public boolean lacksMarker() {
     return nextEpochOffset >= 0;

@@ -81,6 +81,10 @@ final class PartitionCursor {
     return unverifiedTransaction == null ? getPosition().offset() : queue.getMarkers().endOffset();
   }
 
+  boolean isSearchingMarker() {
+    return unverifiedTransaction != null;
+  }
+
   /** Returns the leader epoch of the last request, or -1. */
   int getLeaderEpoch() {
     return validatedEpoch.orElse(PartitionPosition.NO_EPOCH);

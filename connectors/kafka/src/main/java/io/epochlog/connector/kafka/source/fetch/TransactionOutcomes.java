@@ -1,48 +1,78 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import com.google.common.collect.Sets;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * The operator's statements about transactions whose markers Kafka has omitted. Each id is {@code
- * PRODUCER_ID/EPOCH}.
+ * The operator's statements about the transactions of one topic whose markers Kafka has omitted.
+ * Each names a range of offsets, because an older producer has one epoch for many transactions.
  */
-public record TransactionOutcomes(Set<String> committedIds, Set<String> abortedIds) {
+public record TransactionOutcomes(String topic, List<Statement> statements) {
   static final String COMMITTED = "committed_transactions";
   static final String ABORTED = "aborted_transactions";
 
+  private static final Pattern ID =
+      Pattern.compile("([^:]+):(\\d{1,9}):(\\d{1,18})-(\\d{1,18})/(\\d{1,18})");
+
+  /** The outcome of one producer's records in a range, whose offsets are both inclusive. */
+  public record Statement(
+      int partition, long firstOffset, long lastOffset, long producerId, boolean isCommitted) {}
+
   public static TransactionOutcomes parse(ConnectorOptions options) {
-    Set<String> committedIds = parseIds(options, COMMITTED);
-    Set<String> abortedIds = parseIds(options, ABORTED);
-    Set<String> commonIds = Sets.intersection(committedIds, abortedIds);
-    if (!commonIds.isEmpty()) {
-      throw new InvalidOptionException(ABORTED, "%s also lists %s".formatted(COMMITTED, commonIds));
-    }
-    return new TransactionOutcomes(committedIds, abortedIds);
-  }
-
-  /** Returns whether the records of that producer epoch are committed, if a statement says so. */
-  Optional<Boolean> findOutcome(long producerId, int producerEpoch) {
-    if (committedIds.isEmpty() && abortedIds.isEmpty()) {
-      return Optional.empty();
-    }
-    String id = new OpenTransaction(producerId, producerEpoch, 0, -1).formatId();
-    return committedIds.contains(id) || abortedIds.contains(id)
-        ? Optional.of(committedIds.contains(id))
-        : Optional.empty();
-  }
-
-  private static Set<String> parseIds(ConnectorOptions options, String key) {
-    List<String> ids = options.getList(key);
-    for (String id : ids) {
-      if (!id.matches("(0|[1-9]\\d*)/(0|[1-9]\\d*)")) {
-        throw new InvalidOptionException(key, "expected PRODUCER_ID/EPOCH, but got \"" + id + "\"");
+    String topic = options.getString("topic");
+    List<Statement> statements = new ArrayList<>();
+    for (String key : List.of(COMMITTED, ABORTED)) {
+      for (String id : options.getList(key)) {
+        Matcher match = ID.matcher(id);
+        if (!match.matches()) {
+          throw new InvalidOptionException(
+              key, "expected TOPIC:PARTITION:FIRST-LAST/PRODUCER_ID, but got \"" + id + "\"");
+        }
+        if (key.equals(ABORTED) && options.getList(COMMITTED).contains(id)) {
+          throw new InvalidOptionException(key, COMMITTED + " also lists " + id);
+        }
+        if (match.group(1).equals(topic)) {
+          statements.add(
+              new Statement(
+                  Integer.parseInt(match.group(2)),
+                  Long.parseLong(match.group(3)),
+                  Long.parseLong(match.group(4)),
+                  Long.parseLong(match.group(5)),
+                  key.equals(COMMITTED)));
+        }
       }
     }
-    return Set.copyOf(ids);
+    return new TransactionOutcomes(topic, List.copyOf(statements));
+  }
+
+  /** Returns the entry that states the outcome of {@code transaction}, which lacks its marker. */
+  String formatId(int partition, OpenTransaction transaction) {
+    return "%s:%d:%d-%d/%d"
+        .formatted(
+            topic,
+            partition,
+            transaction.firstOffset(),
+            transaction.nextEpochOffset() - 1,
+            transaction.producerId());
+  }
+
+  /**
+   * Returns whether the producer's batch at {@code offset} is committed, if a statement says so.
+   */
+  Optional<Boolean> findOutcome(int partition, long producerId, long offset) {
+    for (Statement statement : statements) {
+      if (statement.partition() == partition
+          && statement.producerId() == producerId
+          && statement.firstOffset() <= offset
+          && offset <= statement.lastOffset()) {
+        return Optional.of(statement.isCommitted());
+      }
+    }
+    return Optional.empty();
   }
 }

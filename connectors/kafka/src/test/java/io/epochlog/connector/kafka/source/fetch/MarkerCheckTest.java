@@ -48,8 +48,8 @@ class MarkerCheckTest {
     cursor = new PartitionCursor(options, new Fetcher(new TopicGuard(options)), queue);
   }
 
-  private void stateOutcome(String key) {
-    setup.setOption(key, "7/1");
+  private void stateOutcome(String key, String... ids) {
+    setup.setOption(key, ids);
     PartitionPosition position = queue.getFetchPosition();
     restartReader(position, queue.getOpenTransactions(position.offset()));
   }
@@ -78,12 +78,12 @@ class MarkerCheckTest {
     addUnmarkedTransaction(ControlRecordType.COMMIT);
 
     assertThat(fetchRecords(4))
-        .contains("between offsets 1 and 2", "\"7/1\"")
+        .contains("between offsets 1 and 2", "\"events:0:1-1/7\"")
         .doesNotContain("correct their rows");
     assertThat(fetchRecords(2)).as("a response that ends before the evidence").isNotNull();
     assertThat(readOffsets).containsExactly(0L);
 
-    stateOutcome("aborted_transactions");
+    stateOutcome("aborted_transactions", "events:0:1-1/7");
     assertThat(fetchRecords(4)).isNull();
     assertThat(readOffsets).containsExactly(0L, 2L);
   }
@@ -96,7 +96,7 @@ class MarkerCheckTest {
     assertThat(fetchRecords(3)).contains("omitted the marker");
     assertThat(queue.getFetchPosition().offset()).isZero();
 
-    stateOutcome("committed_transactions");
+    stateOutcome("committed_transactions", "events:0:0-0/7");
     assertThat(fetchRecords(3)).isNull();
     assertThat(readOffsets).containsExactly(0L);
   }
@@ -129,6 +129,20 @@ class MarkerCheckTest {
     assertThat(fetchRecords(3)).contains("Its records before offset 1 were saved or skipped");
   }
 
+  /** A producer of the older protocol has one epoch until it restarts. */
+  @Test
+  void appliesAStatementToNoOtherTransactionOfTheEpoch() {
+    addRecord(PRODUCER_ID, 1);
+    addMarker(1, ControlRecordType.ABORT);
+    aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+    addUnmarkedTransaction(ControlRecordType.COMMIT);
+
+    stateOutcome("committed_transactions", "events:0:2-2/7", "events:1:0-9/7", "other:0:0-9/7");
+
+    assertThat(fetchRecords(5)).isNull();
+    assertThat(readOffsets).containsExactly(2L, 3L);
+  }
+
   @Test
   void passesAMarkerThatCompactionHasRemoved() {
     addRecord(PRODUCER_ID, 1);
@@ -138,7 +152,7 @@ class MarkerCheckTest {
     queue.scanResponse(
         createResponse(3), KafkaOptions.parse(setup.getOptions()).transactionOutcomes());
 
-    assertThat(queue.getMarkers().findStopCause(2, 0)).isEmpty();
+    assertThat(queue.getMarkers().openTransactions()).noneMatch(OpenTransaction::lacksMarker);
   }
 
   private void addUnmarkedTransaction(ControlRecordType nextOutcome) {
