@@ -129,17 +129,32 @@ class OptionHistoryTest extends StateMachineFixture {
     submitClaim(claim);
 
     assertThat(submitClaim(claim).hasAccepted()).isTrue();
-    assertFailsWith(
-        "january", () -> assertThat(listAssignedOptions()).containsExactly("server", "b:"));
+    assertThat(listAssignedOptions()).containsExactly("server", "b:");
   }
 
   @Test
   void stopsBeforeAReplayIntoAFormerTableOnAnotherSystem() {
-    updateSink("new-server", "events_v2");
+    updateSink("old-server", "events_v2");
     requestRewind(RewindSinkRequest.newBuilder());
-    submitClaim(createClaim("8", "2", 10));
 
-    assertFailsWith("january", () -> assertThat(listAssignedOptions()).contains("events_v2"));
+    assertThat(submitClaim(createClaim("8", "2", 10)).getStopReason())
+        .contains("--current-options");
+    requestRewind(RewindSinkRequest.newBuilder().setUseCurrentOptions(true));
+    assertThat(submitClaim(createClaim("8", "2", 10)).hasAccepted()).isTrue();
+    assertThat(listAssignedOptions()).contains("events_v2");
+  }
+
+  @Test
+  void replaysAtAnotherUrlOnceTheFormerTableIsSetAgain() {
+    updateSink("other-database", "february");
+    requestRewind(RewindSinkRequest.newBuilder());
+
+    assertThat(submitClaim(createClaim("7", "2", 10)).getStopReason())
+        .contains("--current-options");
+    updateSink("other-database", "january");
+    requestRewind(RewindSinkRequest.newBuilder());
+    assertThat(claimVnodes("3", 10)).containsExactly(20L);
+    assertThat(listAssignedOptions()).containsExactly("other-database", "january");
   }
 
   @Test
@@ -152,12 +167,13 @@ class OptionHistoryTest extends StateMachineFixture {
     requestRewind(RewindSinkRequest.newBuilder());
     submitClaim(copy);
     long generation = getReaderGeneration();
-    submitClaim(original);
-    submitClaim(copy);
 
-    assertFailsWith(
-        "but was: " + (generation + 2) + "L",
-        () -> assertThat(getReaderGeneration()).isEqualTo(generation));
+    assertThat(submitClaim(original).getStopReason())
+        .contains("another progress table", "--current-options");
+    assertThat(getReaderGeneration()).isEqualTo(generation);
+    requestRewind(RewindSinkRequest.newBuilder().setUseCurrentOptions(true));
+    assertThat(submitClaim(copy).hasAccepted()).isTrue();
+    assertThat(listAssignedOptions()).contains("b.january");
   }
 
   @Test

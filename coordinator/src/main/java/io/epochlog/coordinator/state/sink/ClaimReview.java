@@ -167,7 +167,9 @@ public final class ClaimReview {
             .or(this::findAmbiguousTimeline)
             .or(this::findRowsOfLostCheckpoints)
             .or(this::findLostCommits)
-            .or(this::findUnorderedRewind);
+            .or(this::findUnorderedRewind)
+            .or(this::findReplayInAnotherDatabase)
+            .or(this::findReplayWithAnotherProgressTable);
     if (contradiction.isPresent()) {
       return result.setStopReason(contradiction.get()).build();
     }
@@ -328,6 +330,42 @@ public final class ClaimReview {
         "keys have moved between splits, so a rewind could overwrite rows that were written since the restore; pause the sink, restore it while it is paused, and run: "
             + formatCommand()
             + " --trust-target");
+  }
+
+  /** In another database, the former table name may denote an obsolete copy. */
+  private Optional<String> findReplayInAnotherDatabase() {
+    if (streamVnodesBehind(sink.getCommitted())
+        .filter(claims::isRewindRequested)
+        .noneMatch(
+            vnode ->
+                sink.getOptionHistory()
+                    .hasChangedTableAndDatabase(vnode, sink.getSpec(), found.getSystemId()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("the sink's database and table have both changed, and the database lacks rows that were committed to the former table;"
+                + " to deliver them to the present table, run: %s --current-options; to deliver them and the backlog to the former table,"
+                + " set that table again with epochlog sink update, and rewind")
+            .formatted(formatCommand()));
+  }
+
+  /**
+   * The default progress table depends on the table's schema. A replay does not advance the
+   * progress table that has started it then, so the claims would alternate between the two
+   * indefinitely.
+   */
+  private Optional<String> findReplayWithAnotherProgressTable() {
+    if (!isSameSystem()
+        || found.getTableName().equals(recorded.getTableName())
+        || found.getProgressId().equals(recorded.getProgressId())
+        || claims.isRewindRequested(vnodes)
+        || !sink.getOptionHistory().isReplayEndedBy(vnodes, claim)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("table %s lacks rows that were committed to table %s, which has another progress table; to"
+                + " deliver them to the present table, run: %s --current-options")
+            .formatted(recorded.getTableName(), found.getTableName(), formatCommand()));
   }
 
   private void acceptClaim() {

@@ -109,7 +109,12 @@ public final class OptionHistory {
   }
 
   /** Records {@code spec} and the schema of {@code job}, just before one of them is replaced. */
-  void addVersion(SinkSpec spec, JobSpec job, List<String> tableIds) {
+  void recordChange(SinkSpec spec, SinkSpec next, JobSpec job, List<String> tableIds) {
+    if (!RowOptions.haveSameOption(spec, next, "key_prefix")) {
+      // Each key_prefix has its own progress and timeline, to which no end sequence applies.
+      clearVersions();
+      return;
+    }
     // Without an accepted claim since the previous change, no row was committed under spec.
     if (versions.isEmpty() || !versions.getLast().hasNoKnownEnd()) {
       long[] endSequences = new long[job.getVnodeCount()];
@@ -130,6 +135,36 @@ public final class OptionHistory {
     return !versions.isEmpty()
         && versions.getLast().hasNoKnownEnd()
         && !RowOptions.haveSameTarget(versions.getLast().spec, present);
+  }
+
+  /**
+   * Returns whether the first claim of {@code vnode} since a change of the table is on another
+   * system or at another url than the commits to the former table.
+   */
+  boolean hasChangedTableAndDatabase(int vnode, SinkSpec present, String systemId) {
+    return versions.stream()
+        .filter(version -> version.endSequences[vnode] == UNKNOWN_END)
+        .filter(version -> !RowOptions.haveSameTarget(version.spec, present))
+        .anyMatch(
+            version ->
+                !RowOptions.haveSameOption(version.spec, present, "url")
+                    || (!version.tableIds.isEmpty()
+                        && version.tableIds.stream()
+                            .noneMatch(id -> id.startsWith(systemId + "/"))));
+  }
+
+  /** Returns whether {@code claim} has reached the end sequence of a vnode that is replaying. */
+  boolean isReplayEndedBy(VnodeRange vnodes, ClaimReport claim) {
+    for (Version version : versions) {
+      for (int index = 0; index < claim.getNextSequencesCount(); index++) {
+        int vnode = vnodes.start() + index;
+        if (version.replayingVnodes.get(vnode)
+            && claim.getNextSequences(index) >= version.endSequences[vnode]) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   void clearVersions() {

@@ -26,6 +26,10 @@ final class RowOptions {
     return selectOptions(first, TARGET_KEYS).equals(selectOptions(second, TARGET_KEYS));
   }
 
+  static boolean haveSameOption(SinkSpec first, SinkSpec second, String key) {
+    return selectOptions(first, Set.of(key)).equals(selectOptions(second, Set.of(key)));
+  }
+
   static boolean haveSameEffect(SinkSpec first, SinkSpec second) {
     return selectOptions(first, ROW_KEYS).equals(selectOptions(second, ROW_KEYS))
         && first.getConnector().getQuery().getDeletesFilteredKeys()

@@ -273,7 +273,7 @@ public final class SinkState {
             || !RowOptions.haveSameEffect(spec, next);
     // The progress of these is in the cluster or in the table itself, and they only append.
     if (changesRows && !spec.getConsumer() && !spec.getCoordinated()) {
-      optionHistory.addVersion(spec, job, claims.listTableIds());
+      optionHistory.recordChange(spec, next, job, claims.listTableIds());
     }
   }
 
@@ -281,7 +281,7 @@ public final class SinkState {
   @StateMachineOnly
   public void inheritOptions(JobSpec job, SinkState replaced) {
     if (!spec.getCoordinated() && !RowOptions.haveSameEffect(replaced.spec, spec)) {
-      optionHistory.addVersion(replaced.spec, job, claims.listTableIds());
+      optionHistory.recordChange(replaced.spec, spec, job, claims.listTableIds());
     }
   }
 
