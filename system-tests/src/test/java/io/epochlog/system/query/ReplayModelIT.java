@@ -65,8 +65,10 @@ class ReplayModelIT {
             event == Event.PAUSE_SINKS
                 ? positions.getLast()
                 : positions.get(random.nextInt(positions.size()));
+        boolean hasKilledLeader = events.indexOf(Event.KILL_LEADER) <= events.indexOf(event);
         addSink(
-            skippedRowCounts.size() % 2 == 0 || isAfterUntimedCheckpoint(start.time)
+            skippedRowCounts.size() % 2 == 0
+                    || (hasKilledLeader && isAfterUntimedCheckpoint(start.time))
                 ? "epoch:" + start.epoch
                 : start.time.toString());
         skippedRowCounts.add(start.rowCount);

@@ -1,0 +1,32 @@
+# Review of the tests that changed after release 0.4.0
+
+An independent model reviewer read these changes (`ef07d24c..89b5695b`) and ran nothing.
+
+| Test, invariant or model | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
+|---|---|---|---|---|
+| The coordinator's `OrderBarrierTest` | `71259b70` rewrote the class, and deleted `holdsAKeyedSinkUntilAllVnodesHaveCommittedTheBarrierAlsoAfterARewind`. No new test in it rewinds a sink. | **LESS STRICT** | `OrderBarriers.getLastReadableEpoch` uses the truncated epoch while a vnode is unverified, so a sink task passes the barrier before another has rewound, and reorders a key. `RowsFollowOrderBarriers` counts lost commits as committed; the model tests reach this only by a race. | Restore the deleted test unchanged. |
+| `OmittedMarkerTest` | Requires the repair instead of the stop, and adds a committed transaction and a sink. | **LESS STRICT** for the stop; otherwise stricter | A dead-letter publisher that cannot write the marker continues, so its next marker commits an aborted letter. No test expects the error of `OpenTransactionCheck.findProducerError` any more. `KafkaSinkFaultTest` checks the sink's stop, which is other code. | Add a case whose user lacks `Alter` on the cluster, and expect "wait for an open transaction". |
+| Iceberg's `DurabilityTest.leavesAFormerPrimaryOfThePostgresCatalog` | The expected failure "no commit to the former primary" became `hasUnreachableHost()`. | **LESS STRICT** | `CoordinatedCommitter` omits the flag from its poll, so the log releases rows that only the former primary has; or `IcebergConnection` deletes the metadata file that the promoted standby refers to. `SinkCommitTest` scripts the flag, and covers only the coordinator. | Assert `getHostUnreachable()` of the poll in `CoordinatedFailureTest`. Here, enable metadata deletion and assert that the standby's metadata file remains. |
+| `KafkaSinkTest.readRows` | Reads to the last stable offset instead of the high watermark, in every contract test that reads rows. | **LESS STRICT** | A fenced or failed connection leaves a transaction open, which blocks consumers and hides any duplicate behind it. The read used to wait for its end. | Use `readStableRecords` only where the test itself holds a transaction open, and `readRecords` elsewhere. |
+| `PipelineModelIT` | Reads the row count that times the faults before the Flink jobs start. Adds a restore, a rewind and an update. | **LESS STRICT** in timing; otherwise stricter | If the jobs finish a phase first, the processes are killed while idle, and a loss or duplicate at a crash during writing is not exercised. The wait used to fail in that case. | Hold `IndexSource` before the phase's last rows until the kills, or assert that the saved rows at the kills are below the phase's total. |
+| `ReplayModelIT`: start at a time | Starts at the epoch if the product's history makes the time ambiguous. | **LESS STRICT** | A leader omits completion times without any crash, so time starts silently become epoch starts; or `sink add` accepts an ambiguous time. Only unit tests cover these. | In that branch, assert that the time is refused, and that `KILL_LEADER` has occurred. |
+| Invariant `BarriersFollowTheirRows` | A vnode needs its rows only up to the end sequence in its claim's verdict. | **LESS STRICT**, narrowly | The end comes from the coordinator, unchecked. With an end that is too low, or given to a sink that replays nothing, a transaction passes under a barrier whose rows it lacks. `limitEpoch` also rounds an end within an epoch down. `checkStoredEpochs` still protects the stored epochs. | When recording an end, require that it is an epoch's end, and that the sink has lost commits and has had a change of options or schema. |
+| `SimulatedReader.startSession` | Ends as fenced if it is superseded and a stored epoch exceeds the response's head. | **LESS STRICT**, narrowly | `OpenReader` returns a head below an epoch that was stored before the request, for a reader that is superseded later. The branch also counts as `CONSUMER_READER_FENCED` without a fence by the coordinator. | Record the highest stored epoch in `openReader`, and take the branch only if the head is at least that. Record no coverage there. |
+| `StoreReplicas`: gap after a second restore | The gap counts from the first commit of an earlier restore that has no recorded contradiction. | **LESS STRICT**, narrowly | The exception depends on the coordinator's own `hasContradiction`. If it gets a read of the restored table and ignores it, a later restore sets `mayHaveGap`, which permits `--accept-gap` and relaxes `ReclamationFollowsCommit` for the rest of the seed. | Clear `lastRestoredBackup` when the coordinator answers a poll with the restored row count. |
+| `EmbeddedCandidateTest` (added and changed within this range) | The refusal above 500 candidates became the discarding of the oldest, with an expected failure. | **LESS STRICT** than its first version, by a design decision | A checkpoint that is stored after 500 later candidates cannot be restored. | None without a change of the product; keep the expected failure. |
+| `PostgresFailoverTest.confirmsNothingWhileAHostHasNotReturnedFromAnOutage` | The expected failure "no row on the former primary" became `hasUnreachableHost()`. | As strict, for a changed requirement | None: `WarehouseFailoverIT.failsJobWaitAndKeepsTheRowsWhileAStandbyIsUnreachable` requires each row once on the promoted standby, and a new test requires `false` for a healthy standby. The verdict depends on those tests. | |
+| `ReplayModelIT`: release of epoch 1 | Waits for a released row instead of a released epoch. | As strict | None: the other test now requires that epoch 1 is accepted after only an idle vnode's release. | |
+| `AddColumnIT` | Computes the undelivered rows by vnode, and checks the job's backlog separately. | Stricter | None: both comparisons are exact. | |
+| `PredecessorRestoreIT` | A moved savepoint must be refused and then restored exactly. The cancellation waits for the prepared checkpoint, or checks the refusal's text within ten attempts. | Stricter | None: the replaced test required an unsafe restore. | |
+| `PlacementCheckTest`, `SourceJob`, `KeyPlacementTest`, Kafka's `OrderBarrierTest` | `TIED` counts as a rejection. The checkpoint delay is off by default. The other two only gain tests. | As strict | None: `TIED` is a subset of the former `REJECTED`, and a run with one partitioner may have neither. | |
+| `KeyOrderCommandsModelIT` (added and changed within this range) | The first added input shares keys whenever the seed permits it. | Stricter | None: the assertions are unchanged. | |
+| `SqlKeyOrderContract`, `KeyMappingTest`, `SinkCommitTest`, `FeatureLevelTest`, `BlockEncryptionTest`, `ExamplesIT`, `KafkaSinkTest`'s partition increase, `SourceModelIT`, `ValkeyModelIT` | More assertions, cases or events; an expected failure became an assertion. The shuffle of the earlier events is unchanged. | Stricter | None. | |
+| The coordinator's `OrderBarrierTest.holdsNoSinkThatAcceptsAnyOrder` | Replaced: an unsharded sink must wait, and a sharded one must not. | As strict, for a changed requirement | None. | |
+| `BlobMaintenanceTest`, `SinkRemovalTest`, `ConsumerIT` | The drop must be refused and is then applied directly; the successor names its other progress table; `consume` gets `--commit-on-write`. | As strict or stricter | None: `RowOutputIT` checks the default for a file and for a pipe. | |
+| Invariant `SinksStopOnlyForALoss`; the barrier checks of `SimulatedReader` | Exceptions apply by vnode, an overtaken rewind must be refused, and readers must follow order barriers. | Stricter | None. | |
+| `ActorsFollowTheFeatureLevel`, `CheckpointsMatchSource`, `ConsumerSimulation`, `RecoveryCheck` and the other simulator classes | Support for new scenarios. The existing ones keep their salts, seed counts and timeouts. | As strict | None. | |
+| Nine planted faults; `check-planted-faults` | The patches follow moved code and plant the same faults. The script permits no fuzz, and can compile them. | As strict; the script is stricter | None. | |
+| `RollingUpgradeIT`, `StoredFormatIT`, `StoredSavepointIT`, `StoredRaftLogTest` | Add release 0.4.0. `OldestRollingUpgradeIT` keeps the upgrade from 0.3.0. | Stricter | None. | |
+| `StatusFormatTest`, `QueryPlannerTest`, `RateMeterTest`, `StagedCutsTest`, `BatchDecoderTest`, `SqlSinkIT`, `SqlSourceIT`, `KafkaSinkModelIT`, the SQL and Valkey contract subclasses, and the fixtures | Signatures, version strings, stripped query text, and the same timeout on a separate thread. | As strict | None. | |
+
+After this review, the deleted test of a rewind at a barrier was restored as `OrderBarrierRewindTest`, and `ReplayModelIT` starts by epoch in place of a time only after a leader kill. The other changes that are less strict have not been tightened yet.
