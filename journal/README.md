@@ -31,6 +31,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Finding and fetching a reader's blocks](decisions/finding-blocks.md)
 - [Changelogs and unsafe jobs in the Flink sink](decisions/flink-changelogs.md)
 - [The Flink SQL connector and the Flink source](decisions/flink-sql-and-source.md)
+- [The SQL sink asks Flink for retractions](decisions/flink-sql-retractions.md)
 - [Merging partial aggregates in SQL sinks](decisions/grouped-queries-in-sql-sinks.md)
 - [Iceberg on S3](decisions/iceberg-on-s3.md)
 - [Many active Iceberg partitions](decisions/iceberg-partition-spill.md)
@@ -68,11 +69,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
+- [The fixes of 0.4.0 get a release and a feature level of their own](decisions/release-0.5.0.md)
 - [Repair is limited by bytes, not by the number of blobs](decisions/repair-by-bytes.md)
 - [Starting a sink at a time or an epoch](decisions/replay-from-an-epoch.md)
 - [A restore checks whether a prepared successor was stored](decisions/restore-of-a-predecessor.md)
 - [Retention and rewind](decisions/retention-and-rewind.md)
 - [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
+- [Review of the tests that changed after release 0.4.0](decisions/review-of-tests-changed-in-0.5.0.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
 - [Simulator](decisions/simulator.md)
 - [A sink's query](decisions/sink-queries.md)
@@ -104,6 +107,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The tail of checkpoints on many machines](measurements/checkpoint-tail-at-scale.md)
 - [The load on a one-core leader](measurements/coordinator-load.md)
 - [Cost of the correctness fixes](measurements/cost-of-the-correctness-fixes.md)
+- [Cost of the fixes of 0.5.0](measurements/cost-of-the-fixes.md)
 - [Degraded machines at scale](measurements/degraded-machines-at-scale.md)
 - [Two failures of the disk-fault load came from the test machine](measurements/disk-fault-load-failures.md)
 - [The cost of a nearly empty checkpoint](measurements/empty-checkpoint.md)
@@ -117,27 +121,44 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The CPU cost of fetching from Kafka](measurements/kafka-fetch-cost.md)
 - [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
 - [LogReader against Fluss's scanner](measurements/log-reader-and-fluss.md)
+- [Failover of a one-core coordinator with many jobs](measurements/one-core-failover.md)
 - [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
 - [What a 50 ms interval costs](measurements/short-intervals.md)
 
 ## bugs/administration
 
+- [A backfill got the offsets of the sink's former table](bugs/administration/backfill-after-sink-update.md)
+- [A backfill got the offsets of a removed sink](bugs/administration/backfill-of-recreated-table.md)
+- [A backfill replaced and deleted newer rows](bugs/administration/backfill-overwrites-newer-rows.md)
 - [A delayed administrative command hit a later object, or undid a later command](bugs/administration/delayed-commands.md)
 - [The PostgreSQL driver printed a refused URL with its password](bugs/administration/driver-logs-url.md)
 - [The replay guard took a table under another spelling for a template's copy](bugs/administration/guard-misses-unmoved-table.md)
 - [Commands succeeded with incomplete output](bugs/administration/incomplete-output-succeeds.md)
 - [Rows were saved after `job pause` and `sink wait`](bugs/administration/job-pause-returns-early.md)
+- [A later upsert sink missed a key in two files or topics](bugs/administration/late-sink-misses-key-in-added-split.md)
+- [`log rows` printed exchanged blocks under the wrong epochs](bugs/administration/log-rows-accepts-exchanged-block.md)
+- [`log rows` succeeded with missing rows after its job was submitted again](bugs/administration/log-rows-of-resubmitted-job.md)
+- [A long checkpoint interval falsified all rates](bugs/administration/long-interval-falsifies-rates.md)
 - [Nodes of two releases formed one cluster](bugs/administration/mixed-releases.md)
+- [A replacement by the command line of 0.3.0 inherited the progress of another query](bugs/administration/old-replacement-inherits-query.md)
 - [Three commands gave a wrong error, or failed too late](bugs/administration/operator-command-errors.md)
 - [`job update` with an outdated file sent a moved shard back](bugs/administration/outdated-job-file-moves-shard.md)
 - [A password with a slash in a URL was stored and shown](bugs/administration/password-with-slash-in-url.md)
 - [`sink pause` returned while the target was open](bugs/administration/pause-returns-early.md)
+- [A pending `--allow-replay`, or a missing record, exempted later input](bugs/administration/permit-covers-later-input.md)
+- [`--allow-replay` had no effect around the upgrade from 0.3.0](bugs/administration/permit-ignored-at-level-03.md)
 - [A refused `job update` had applied its other changes](bugs/administration/refused-update-applies.md)
+- [A replacement sink stopped at an accepted order](bugs/administration/replacement-forgets-accepted-order.md)
 - [The replay guard read a standby, missed a progress table, and passed on errors](bugs/administration/replay-guard-blind-spots.md)
 - [Three commands replayed rows into a moved table](bugs/administration/replay-guard-moved-table.md)
 - [The replay guard did not know jobs that were dropped under 0.1.0, renamed tables or other clusters](bugs/administration/replay-guard-unknown-writer.md)
+- [Sharding after the start of vnode offsets stored keys twice](bugs/administration/reshard-after-finalization.md)
+- [Sharding after a partition increase stored keys twice](bugs/administration/reshard-after-partition-increase.md)
+- [A rewind lowered the counter `sink_committed_rows_total`](bugs/administration/rewind-lowers-row-counter.md)
+- [A second job ignored the first one's vnode offsets](bugs/administration/second-job-misses-vnode-offsets.md)
 - [A new sink got epochs that were saved during its check](bugs/administration/sink-add-races-checkpoint.md)
+- [With one shard of six down, the status had no time to the cap](bugs/administration/slow-growth-hides-time-to-cap.md)
 - [A new leader's status showed unavailable blobs, or hid missing replicas](bugs/administration/status-before-inventories.md)
 - [A submission that overlapped a drop skipped the replay guard](bugs/administration/submit-races-drop.md)
 - [A benchmark run failed its verification, and nobody recorded why](bugs/administration/unexplained-benchmark-failure.md)
@@ -146,6 +167,9 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`log verify` did not check staged rows](bugs/administration/verify-skips-staged-rows.md)
 - [An added versioned sink did not restart the source](bugs/administration/version-column-keeps-writers.md)
 - [After `sink update`, a finished sink counted as complete before it reached its target](bugs/administration/wait-after-sink-update.md)
+- [`job wait` and `sink wait` succeeded for another job of the same name](bugs/administration/wait-for-resubmitted-job.md)
+- [The waits succeeded for a finished job whose table was lost](bugs/administration/wait-ignores-lost-table.md)
+- [Sinks copied the wrapped key into their targets](bugs/administration/wrapped-key-in-targets.md)
 
 ## bugs/blobs
 
@@ -154,11 +178,16 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The blob table had no limit](bugs/blobs/blob-table-without-limit.md)
 - [A checkpoint saved rows whose replicas had been replaced](bugs/blobs/checkpoint-commits-lost-blob.md)
 - [A node deleted a replica that the metadata listed](bugs/blobs/copy-deleted-after-unknown-outcome.md)
+- [A writer that could not reach one blob node filled the others](bugs/blobs/cut-writer-fills-disks.md)
 - [A failed Raft fsync, a restart and a reboot lost every later checkpoint](bugs/blobs/failed-fsync-then-reboot.md)
+- [A frozen blob node that was alone in its zone delayed checkpoints beyond 500 ms](bugs/blobs/frozen-node-of-small-zone.md)
 - [A job stayed throttled behind one full blob node](bugs/blobs/job-stuck-behind-one-full-node.md)
+- [With fewer than three usable blob nodes, an open blob stayed at one replica](bugs/blobs/last-replica-of-open-blob.md)
 - [A lossy writer got a healthy blob node excluded](bugs/blobs/lossy-writer-excludes-blob-node.md)
 - [A lost zone on full disks throttles a job inside its share](bugs/blobs/lost-zone-throttles-inside-share.md)
+- [After an accepted loss, replicas that had moved were never read](bugs/blobs/moved-replicas-stay-unread.md)
 - [One failed write stopped checkpoints for 10 s](bugs/blobs/one-failed-write-stops-checkpoints.md)
+- [A corrupt open blob of an idle writer was not repaired until it expired](bugs/blobs/open-blob-of-idle-writer.md)
 - [Saved rows stayed on one replica until the next checkpoint](bugs/blobs/open-blobs-wait-for-checkpoint.md)
 - [One blob took half of a node](bugs/blobs/oversized-blob.md)
 - [A worker that could not write passed its probes](bugs/blobs/probe-passes-with-two-blob-nodes.md)
@@ -175,26 +204,56 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 ## bugs/consensus
 
+- [After an accepted loss, an embedded writer at the cap hung without an error](bugs/consensus/accepted-loss-hangs-embedded-writer.md)
 - [A change of leader exceeded 3 s at scale](bugs/consensus/change-of-leader-at-scale.md)
 - [Closing the Raft log could deadlock](bugs/consensus/close-of-raft-log-deadlocks.md)
+- [A keyed sink committed combined rows of lost checkpoints](bugs/consensus/combined-rows-outlive-accepted-loss.md)
 - [A clean restart beside a member with a hung disk stopped the cluster](bugs/consensus/departure-goes-to-hung-member.md)
 - [A deposed leader logged that checkpoints were lost](bugs/consensus/deposed-leader-logs-a-loss.md)
 - [After `force-join` no job ran, and the error's remedy deleted the backlog](bugs/consensus/force-join-leaves-cluster-stopped.md)
+- [A leader with lost checkpoints confirmed commits and fed consumers](bugs/consensus/hold-missed-writers-and-consumers.md)
 - [A Raft entry above one packet waits on links that drop large packets (open)](bugs/consensus/large-entry-blocks-raft.md)
+- [A leader that was cut from one of three blob nodes never handed over](bugs/consensus/leader-cut-from-one-of-three.md)
 - [A leader with a corrupt segment or a short snapshot kept a follower down](bugs/consensus/leader-with-damaged-files.md)
 - [A lossy leader was replaced late](bugs/consensus/lossy-leader-replaced-late.md)
 - [A new leader gave work to an excluded worker](bugs/consensus/new-leader-uses-excluded-worker.md)
 - [A command above 8 MiB was reported as a change of leader](bugs/consensus/oversized-command-reported-as-leader-change.md)
 - [Partial views moved the leadership back and forth](bugs/consensus/partial-views-move-the-leadership.md)
+- [A consumer's position in lost checkpoints skipped saved rows](bugs/consensus/position-in-lost-checkpoints.md)
+- [A rollback of the coordinators went unnoticed after a change of leader](bugs/consensus/rollback-overtakes-its-evidence.md)
+- [A sink that was ahead of an accepted loss resumed by itself](bugs/consensus/sink-resumes-after-accepted-loss.md)
 - [One survey kept a lossy leader in office](bugs/consensus/survey-keeps-lossy-leader.md)
 - [Two waits that safety requires](bugs/consensus/waits-beside-a-majority.md)
+
+## bugs/consumers
+
+- [A new encryption key made open readers report corrupt data](bugs/consumers/added-key-stops-readers.md)
+- [`consume` committed rows that the next program had never read](bugs/consumers/consume-commits-unread-rows.md)
+- [The raise to feature level 0.5 ended every consumer's readers](bugs/consumers/finalization-ends-readers.md)
+- [A reader hung after it had committed its predecessor's barrier](bugs/consumers/late-commit-hangs-reader.md)
+- [A column named `_seq` replaced a printed row's position](bugs/consumers/position-column-shadowed.md)
+- [`LogReader` went on after an exception in `handleBarrier`](bugs/consumers/reader-continues-after-failed-barrier.md)
+- [A superseded `ConsumerJob` overwrote its successor's totals](bugs/consumers/superseded-example-overwrites-totals.md)
+- [`sink commit` refused a token after a notice of the JVM](bugs/consumers/token-has-jvm-notice.md)
+
+## bugs/embedded
+
+- [After one crash, a job could not write a checkpoint that fitted its share](bugs/embedded/crash-blocks-embedded-job.md)
+- [A checkpoint that was given up still committed](bugs/embedded/discarded-checkpoint-returns.md)
+- [One commit of many cuts stalled every coordinator](bugs/embedded/large-commit-stalls-coordinator.md)
+- [The log discarded a checkpoint whose store write completed late](bugs/embedded/late-store-loses-checkpoint.md)
+- [An overlapping instance destroyed the other's stored checkpoint](bugs/embedded/overlap-discards-stored-checkpoint.md)
+- [A restarting application took another job's disk share](bugs/embedded/restarts-take-other-share.md)
+- [An application with a store id replaced the checkpoint of one without](bugs/embedded/store-id-replaces-unnamed-checkpoint.md)
 
 ## bugs/file
 
 - [CSV records that fit the columns and are no rows](bugs/file/ambiguous-csv-records.md)
+- [The scan for shared keys ended at a typo](bugs/file/corrected-file-hides-shared-key.md)
 - [A padded CSV file with a large first record was refused](bugs/file/csv-large-first-record.md)
 - [A CSV record with a surplus empty field was saved with shifted values](bugs/file/csv-surplus-field.md)
 - [A trimmed CSV file lost a carriage return within quotes](bugs/file/csv-trimmed-carriage-return.md)
+- [A deleted file escaped the scan for a sharded sink](bugs/file/deleted-file-hides-moved-keys.md)
 - [Changes of a file that kept its size went unnoticed](bugs/file/file-changes-unnoticed.md)
 - [After a change of encoding, a finished file was loaded twice or stopped the job](bugs/file/file-encoding-change.md)
 - [Hexadecimal bytes in a file were decoded as Base64](bugs/file/file-hexadecimal-bytes.md)
@@ -203,16 +262,23 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A scan of a file slept between its steps](bugs/file/file-scan-sleeps.md)
 - [`job update` from another directory skipped new files and loaded foreign ones](bugs/file/file-update-from-moved-job-file.md)
 - [Three regressions of the fixes to the file source](bugs/file/file-update-regressions.md)
+- [A file with only a header matched every other](bugs/file/header-only-file-is-replay.md)
 - [A stray quote cut the convention scan short, and 1.500 was saved as 1.50](bugs/file/incomplete-convention-scan.md)
+- [A second cluster loaded moved files again](bugs/file/moved-file-repeats-other-cluster.md)
+- [An update from another directory added unchecked files](bugs/file/moved-job-file-skips-key-check.md)
 - [Defaults silently decided ambiguous dates, numbers and nulls](bugs/file/silent-file-defaults.md)
 
 ## bugs/flink
 
 - [The cuts of failed attempts fill the backlog cap](bugs/flink/abandoned-cuts-fill-cap.md)
+- [A `PRIMARY KEY` that was added at a restore made a grouped sink count each key twice](bugs/flink/added-primary-key-doubles-sums.md)
+- [With watermark alignment, the source never read the rest of a finished job](bugs/flink/aligned-source-never-ends.md)
 - [A Flink batch job commits twice after a failover](bugs/flink/batch-failover-commits-twice.md)
 - [An engine's checkpoint that exceeds its disk share stops the job](bugs/flink/checkpoint-exceeds-disk-share.md)
 - [Closed writers keep their direct memory](bugs/flink/closed-writers-keep-memory.md)
+- [A filter in the consumer's query left stale rows in a table in `upsert` mode](bugs/flink/consumer-filter-keeps-stale-rows.md)
 - [A lambda mapper wrote every record of a changelog as an insert](bugs/flink/default-operation-ignores-row-kind.md)
+- [After `job update` reopened a finished job, the Flink source read only some vnodes](bugs/flink/finished-subtask-skips-new-input.md)
 - [A restore within an update committed wrong rows after a field was renamed](bugs/flink/flink-changed-record-class.md)
 - [A job manager failover during `flink stop` doubled every row](bugs/flink/flink-failover-during-stop.md)
 - [A Flink changelog job could not restore with one more column](bugs/flink/flink-held-records-block-restore.md)
@@ -224,16 +290,32 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A key with a London time failed its Flink job when summer time began](bugs/flink/flink-summer-time-key.md)
 - [A restore within an update committed wrong rows after two fields of a `Tuple` were swapped](bugs/flink/flink-swapped-tuple-fields.md)
 - [A Flink job keyed by a window's start failed at 2,097,152 keys](bugs/flink/flink-timestamp-key-limit.md)
+- [With an idle timeout, windows still lost the rows of a catch-up](bugs/flink/idle-source-loses-window-rows.md)
 - [The end of a Flink input turns an update into a delete](bugs/flink/input-ends-within-update.md)
+- [The SQL sink wrote a part of a rejected `json` value to Flink's logs](bugs/flink/invalid-json-value-is-logged.md)
+- [A join with a further condition never retracted a row that stopped matching](bugs/flink/join-condition-keeps-rows.md)
 - [A steady flow of key changes fails a Flink job](bugs/flink/key-changes-fail-job.md)
 - [The record of key mappings missed moved keys, and refused unchanged ones](bugs/flink/key-mapping-records.md)
 - [The Flink sink reorders a changelog without a key](bugs/flink/keyless-changelog-reordered.md)
+- [A Flink job replaced a checkpoint that was stored after its start](bugs/flink/late-metadata-file-is-missed.md)
+- [After a savepoint was moved, a restore of its predecessor discarded the savepoint's rows](bugs/flink/moved-savepoint-loses-rows.md)
 - [A run without its predecessor's state moves keys without a barrier](bugs/flink/new-run-moves-keys.md)
+- [On Flink 2.3, a delete failed a SQL job with a `NOT NULL` column](bugs/flink/not-null-column-fails-delete.md)
 - [A refused embedded checkpoint passes at the next attempt](bugs/flink/refused-cut-passes-on-retry.md)
 - [A refused Flink job commits its savepoint first](bugs/flink/refused-job-commits-savepoint.md)
+- [After a restore with reordered columns, the SQL sink saved retractions with swapped values](bugs/flink/reordered-columns-wrong-retractions.md)
+- [A `retract` table with a `PRIMARY KEY` never removed rows that a filter had removed](bugs/flink/retract-source-drops-removal.md)
 - [A second application discards a stored checkpoint](bugs/flink/second-job-discards-checkpoint.md)
+- [The SQL sink dropped the retractions of keys that an earlier run had written](bugs/flink/second-run-drops-deletes.md)
+- [With `sink.parallelism`, the SQL sink saved a key's rows out of order](bugs/flink/sink-parallelism-reorders-keys.md)
 - [The keys of a sole embedded writer are not checked](bugs/flink/sole-writer-keys-unchecked.md)
+- [The Flink source stalled on a backlog with Flink's default memory](bugs/flink/source-exhausts-direct-memory.md)
+- [A Flink source without checkpoints waited forever at an order barrier](bugs/flink/source-without-checkpoints-waits-forever.md)
+- [A Top-N with its rank, keyed by the ranked entity, never retracted a displaced row](bugs/flink/top-n-keeps-displaced-rows.md)
+- [With a state TTL, the SQL sink dropped a Top-N's delete](bugs/flink/top-n-with-ttl-keeps-deleted-row.md)
 - [An upsert sink that is added within an update deletes the key](bugs/flink/upsert-sink-added-within-update.md)
+- [A table in `upsert` mode could not have a watermark](bugs/flink/upsert-watermark-fails-job.md)
+- [Flink's event-time windows lost rows after a catch-up](bugs/flink/windows-lose-rows-after-catch-up.md)
 - [Writers miss an added upsert sink](bugs/flink/writers-miss-added-sink.md)
 
 ## bugs/formats
@@ -245,6 +327,9 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A generated column became null, and a waiting event doubled its row](bugs/formats/debezium-absent-fields.md)
 - [An outage emptied the sample of a Debezium snapshot's columns](bugs/formats/debezium-incomplete-sample.md)
 - [An infinite timestamp was stored as the year 294247](bugs/formats/debezium-infinite-timestamp.md)
+- [The elements of `jsonb[]` became strings](bugs/formats/debezium-json-array-double-encoded.md)
+- [A change of the primary key deleted a live row of another key](bugs/formats/debezium-key-change-deletes-live-row.md)
+- [A version from `source.lsn` dropped changes that overlap the snapshot](bugs/formats/debezium-lsn-version-drops-changes.md)
 - [Five kinds of table differ from their Debezium copy](bugs/formats/debezium-misstated-rows.md)
 - [A scalar record key deleted the wrong rows](bugs/formats/debezium-scalar-key.md)
 - [Short hexadecimal bytes were read as base64](bugs/formats/debezium-short-hex-bytes.md)
@@ -252,12 +337,14 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Debezium's TOAST placeholder overwrote real values](bugs/formats/debezium-toast-placeholder.md)
 - [A JSON key that is data reached the status](bugs/formats/json-key-in-error.md)
 - [Valid Protobuf schemas were rejected or misread](bugs/formats/protobuf-schemas.md)
+- [Raised versions lost their order across partitions](bugs/formats/raised-versions-delete-live-rows.md)
 - [A schema id was read in the wrong registry context](bugs/formats/registry-context.md)
 
 ## bugs/health
 
 - [A dead process's delayed heartbeat displaced its successor at a new leader](bugs/health/dead-process-displaces-worker.md)
 - [A failed baseline probe kept a new worker out](bugs/health/failed-baseline-blocks-new-worker.md)
+- [CPU contention that passed from worker to worker excluded each in turn](bugs/health/passing-contention-excludes-workers.md)
 - [Three seeds missed the deadline for avoiding a degraded node](bugs/health/rare-late-avoidance.md)
 - [A failing worker cost more than two rollbacks in ten minutes](bugs/health/repeated-rollbacks.md)
 - [A worker with a slow processor was excluded late](bugs/health/slow-processor-excluded-late.md)
@@ -286,21 +373,31 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The takeover of Iceberg's metadata deletion overwrote the user's retention](bugs/iceberg/iceberg-takeover-race.md)
 - [Rows on their way to S3 were readable by every local user](bugs/iceberg/iceberg-upload-files-readable.md)
 - [A wide, partitioned Iceberg table could not be written](bugs/iceberg/iceberg-wide-partitioned-table.md)
+- [A replacement sink wrote to other columns than its predecessor](bugs/iceberg/replacement-forgets-rename.md)
+- [A rewind passed over a replaced sink's missing rows](bugs/iceberg/rewind-hides-predecessor-gap.md)
 - [A long stage timed out although it made progress](bugs/iceberg/stage-timeout-discards-files.md)
+- [A lookup by a `uuid` column found no row](bugs/iceberg/uuid-filter-skips-rows.md)
 
 ## bugs/kafka
 
 - [`accept_loss` moved a pending order barrier](bugs/kafka/accept-loss-moves-barrier.md)
+- [An accepted loss looked like an omitted marker](bugs/kafka/accepted-loss-false-marker.md)
 - [An added topic had older records of saved keys](bugs/kafka/added-topic-with-older-records.md)
+- [The backfill of a job with `start: latest` loaded nothing](bugs/kafka/backfill-of-start-latest-is-empty.md)
 - [An order barrier before an overtaken tombstone](bugs/kafka/barrier-before-overtaken-tombstone.md)
 - [The barrier of one topic hid a move in another](bugs/kafka/barrier-covers-other-topics.md)
 - [An order barrier hid a move behind an unfetched record](bugs/kafka/barrier-hides-unfetched-record.md)
+- [Jobs at their cap blocked another job's large record](bugs/kafka/capped-jobs-block-large-record.md)
+- [The search for a marker waited for another transaction](bugs/kafka/committed-records-wait-after-restart.md)
 - [Dead letters stalled after a broker's crash, and under a quota](bugs/kafka/dead-letters-stall.md)
 - [Dead letters throttled their partition](bugs/kafka/dead-letters-throttled-their-partition.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
 - [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
+- [Going back to 0.3.0 delivered unchecked rows](bugs/kafka/going-back-skips-key-check.md)
 - [A growth misordered tombstones for a sink with `version_column`](bugs/kafka/growth-version-tombstone.md)
 - [`job update` never continued a grown topic beside a busy one](bugs/kafka/growth-with-busy-topic.md)
+- [A partition increase before the finalization hid moved keys](bugs/kafka/held-rows-hide-moved-keys.md)
+- [An unmeasured lag counted as none](bugs/kafka/increase-after-end-hides-moved-key.md)
 - [`accept_loss` ended the watch for moved keys](bugs/kafka/kafka-accepted-loss-ends-watch.md)
 - [A jump of a worker's clock hid expired tombstones, or stalled the source](bugs/kafka/kafka-clock-jump.md)
 - [`upsert` passed compacted records of other keys](bugs/kafka/kafka-coarse-record-key.md)
@@ -323,10 +420,36 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The watch after a partitioner mismatch missed keys that were written early](bugs/kafka/kafka-watch-lookback.md)
 - [The watch after a partitioner mismatch guessed where key order began](bugs/kafka/kafka-watch-start-by-timestamp.md)
 - [Moved rows and second file jobs put keys into two shards](bugs/kafka/key-in-two-shards.md)
+- [The lag measurement exhausted the heap](bugs/kafka/lag-meter-exhausts-heap.md)
+- [A change of mode skipped the comparison of an added topic](bugs/kafka/mode-change-skips-topic-comparison.md)
 - [Moved keys were not listed when the sinks took over the check](bugs/kafka/moved-keys-between-two-checks.md)
+- [The new command line left a 0.3.0 cluster without a check](bugs/kafka/new-command-line-skips-stages.md)
+- [An omitted marker saved aborted records, or skipped committed ones](bugs/kafka/omitted-marker-becomes-rows.md)
+- [An omitted marker stalled the dead letters](bugs/kafka/omitted-marker-stalls-letters.md)
+- [A backlog was read at two polls a second](bugs/kafka/partition-stays-behind-after-freeze.md)
+- [More splits than the sink could tell apart](bugs/kafka/partitions-beyond-vnodes-hide-moved-key.md)
+- [Dead letters kept revoked credentials for three minutes](bugs/kafka/password-change-stalls-partitions.md)
+- [Idle topics throttled a busy one](bugs/kafka/quiet-topics-throttle-busy-topic.md)
 - [A Kafka quota counted as an outage](bugs/kafka/quota-counts-as-outage.md)
+- [Idle partitions kept their part of a source's rate limit (open)](bugs/kafka/rate-limit-starves-busy-partition.md)
 - [An added column bypassed the check for moved keys](bugs/kafka/rejected-records-escape-key-check.md)
 - [A late sink got rows that were not saved under its requirements](bugs/kafka/sink-add-after-growth.md)
+- [A Kafka sink in mode append moved keys at a reconnection](bugs/kafka/sink-append-moves-keys.md)
+- [A Kafka sink under a read quota did not resume](bugs/kafka/sink-claim-exceeds-timeout.md)
+- [A Kafka sink never resumed after a long outage](bugs/kafka/sink-fencing-never-ends.md)
+- [A Kafka sink's status named no cause of a timeout](bugs/kafka/sink-hides-cause-of-timeout.md)
+- [An omitted marker stopped a Kafka sink for good](bugs/kafka/sink-omitted-marker-stops.md)
+- [An omitted marker in the progress topic made the Kafka sink retry forever](bugs/kafka/sink-progress-marker.md)
+- [A busy Kafka sink did not notice a new progress topic](bugs/kafka/sink-progress-topic-recreated.md)
+- [The replay guard missed an ended Kafka sink behind another broker](bugs/kafka/sink-replay-guard-other-broker.md)
+- [A former Kafka leader made the sink report a false loss](bugs/kafka/sink-stale-leader-false-loss.md)
+- [The Kafka sink did not notice lost records](bugs/kafka/sink-target-loses-records.md)
+- [A Kafka sink repeated one slow transaction forever](bugs/kafka/sink-transaction-timeout.md)
+- [The Kafka sink wrote tombstones for plain updates](bugs/kafka/sink-update-tombstones.md)
+- [Snappy batches of librdkafka exhausted the heap](bugs/kafka/snappy-batches-exhaust-heap.md)
+- [`start: TIME` saved earlier records](bugs/kafka/start-time-reads-earlier-records.md)
+- [A stated outcome applied to other transactions](bugs/kafka/statement-saves-aborted-records.md)
+- [A stray first record stopped every partition](bugs/kafka/stray-first-record-cannot-be-skipped.md)
 - [`trust_timestamps` misordered keys whose own timestamps were right](bugs/kafka/trust-timestamps-misorders.md)
 - [An unknown lag was shown as 0](bugs/kafka/unknown-lag-shown-as-zero.md)
 - [An update without `partitions` cancelled the staged release](bugs/kafka/update-without-partitions.md)
@@ -334,25 +457,43 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 ## bugs/log
 
 - [With many splits, one killed worker stopped all jobs](bugs/log/assignment-storm.md)
+- [An `append` sink passed only two order barriers a second](bugs/log/barriers-slow-append-sink.md)
 - [`append` sinks ignored a `commit_interval` above 10 s](bugs/log/commit-interval-capped.md)
 - [What a plug-in can still do to its worker](bugs/log/connector-isolation-limits.md)
 - [A source that announced input falsely was polled without limit](bugs/log/false-input-announcements.md)
 - [After a TRUNCATE, a job with fewer vnodes than its predecessor dropped reloaded rows](bugs/log/fewer-vnodes-hides-reloaded-rows.md)
+- [A job with a hot split was backpressured far below its cap (open)](bugs/log/hot-split-throttled-below-cap.md)
 - [A hot vnode was not always isolated](bugs/log/hot-vnode-not-isolated.md)
 - [A few hung calls kept their sink from connecting again, with a stale error](bugs/log/hung-calls-lock-out-sink.md)
 - [An epoch with over 33 MiB of indexes in one blob could not be read](bugs/log/index-read-exceeds-limit.md)
 - [Jobs exhausted the heap of all coordinators at once](bugs/log/jobs-exhaust-coordinator-heap.md)
+- [A job that got its key by `job update` accepted unencrypted blocks for good](bugs/log/late-key-accepts-plaintext.md)
 - [A lower `checkpoint_interval` waited for the old one](bugs/log/lower-checkpoint-interval.md)
 - [Uncommitted cuts exhaust the heaps of coordinators and readers](bugs/log/many-cuts-exhaust-heaps.md)
+- [`consume --no-commit` ended at an order barrier](bugs/log/no-commit-ends-at-barrier.md)
 - [Historical reads had no rate limit by default](bugs/log/no-default-read-limit.md)
 - [Rows with many null strings exhausted the heap](bugs/log/null-strings-exhaust-heap.md)
+- [Consumers and Kafka sinks read past order barriers](bugs/log/order-barriers-were-opt-in.md)
 - [A lane that started paused could wait for ever](bugs/log/paused-lane-waits-on-negative-clock.md)
+- [A worker delivered cached rows of a cluster that had been restored](bugs/log/restored-cluster-delivers-cached-rows.md)
 - [Sink tasks fetched the same frames, and each paid for them](bugs/log/shared-frames.md)
+- [A simulated reader took a position of its successor](bugs/log/simulated-reader-takes-successors-position.md)
 - [A simulated slow write outlasted the faults](bugs/log/simulated-write-outlasts-faults.md)
 - [Five failing seeds were errors of the checkers](bugs/log/simulator-checker-errors.md)
 - [A leader's slow clock exempted the backlog from the read limit](bugs/log/slow-clock-bypasses-read-limit.md)
 - [A connection reset in the TLS handshake closed a writer](bugs/log/tls-reset-closes-writer.md)
 - [A deposed leader's answer started a writer twice in one generation](bugs/log/writer-starts-twice.md)
+
+## bugs/queries
+
+- [With a query, rows from before `job add-column` became dead letters](bugs/queries/added-column-makes-dead-letters.md)
+- [`retractions: check` passed an `UPDATE_BEFORE` that had only a key](bugs/queries/bare-update-before.md)
+- [Two blank lines in a query gave a syntax error](bugs/queries/blank-lines-end-a-query.md)
+- [Two comparisons of a `date` column differed from PostgreSQL](bugs/queries/date-comparison-keeps-offset.md)
+- [A Valkey sum restarts at 0 after another client deletes its hash (open)](bugs/queries/deleted-valkey-hash.md)
+- [An upsert stopped at rows that its filter excluded](bugs/queries/filtered-key-stops-upsert.md)
+- [A filtered row with a null version deleted its key](bugs/queries/filtered-null-version.md)
+- [A lone `UPDATE_AFTER` counts twice in a grouped sink (open)](bugs/queries/lone-update-after.md)
 
 ## bugs/retention
 
@@ -361,21 +502,32 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A briefly full disk released a long retention](bugs/retention/full-disk-releases-retention.md)
 - [Blob nodes that started late released the retention](bugs/retention/late-blob-nodes-release-retention.md)
 - [A late review of a claim marked a healthy sink as unverified](bugs/retention/late-review-of-a-claim.md)
+- [A move to another server and table left a gap](bugs/retention/move-with-new-table-loses-rows.md)
 - [A new leader released a long retention that its predecessor kept](bugs/retention/new-leader-releases-retention.md)
 - [The first node of a new third zone released a long retention](bugs/retention/new-zone-releases-retention.md)
 - [Quiet vnodes pinned released blobs](bugs/retention/quiet-vnodes-pin-blobs.md)
 - [Raising one job's cap released another job's long retention](bugs/retention/raised-cap-releases-retention.md)
 - [Ending a sink protected only 60 s of a longer retention](bugs/retention/removal-cuts-long-retention.md)
 - [`job drop` and `sink remove` discarded retained rows without a flag](bugs/retention/removal-then-failover.md)
+- [A replacement hid that only the table was restored](bugs/retention/replacement-hides-table-restore.md)
+- [A replay overwrites the rows of a table's next writer](bugs/retention/replay-overwrites-next-writer.md)
+- [`sink add --from` refused retained epochs after a restart of the writers](bugs/retention/replay-refused-after-restart.md)
 - [One idle vnode made `sink add` refuse every earlier epoch](bugs/retention/replay-refused-at-idle-vnodes.md)
 - [A blob node's restart released a long retention](bugs/retention/restart-releases-retention.md)
 - [After a restore of the coordinator, a sink stayed fenced](bugs/retention/restore-fences-sink.md)
 - [Retention counted from a commit that the store had lost](bugs/retention/retention-counts-from-a-lost-commit.md)
 - [A rewind of a plug-in sink overwrote moved keys](bugs/retention/rewind-across-order-barrier.md)
+- [A rewind across `job add-column` erased a column that the table already had](bugs/retention/rewind-crosses-added-column.md)
+- [A rewind applied the present options to rows that were committed under earlier ones](bugs/retention/rewind-crosses-sink-update.md)
 - [`--trust-target` and `--accept-gap` stayed armed for a shard that was down](bugs/retention/rewind-flags-cover-other-shard.md)
+- [A rewind into a copied table restarted the sink for ever](bugs/retention/rewind-loops-after-move.md)
 - [A rewind kept a long retention on full disks](bugs/retention/rewind-pins-a-long-retention.md)
 - [A second restore of one backup repeated the generations of the first](bugs/retention/second-restore-repeats-generations.md)
 - [Short disks released the default retention](bugs/retention/short-disks-release-default-retention.md)
+- [The simulator expected no gap after a restore that a late commit had undone](bugs/retention/simulated-gap-after-unnoticed-restore.md)
+- [`sink add --from TIME` skipped a checkpoint across a change of leader](bugs/retention/start-time-skips-untimed-checkpoint.md)
+- [An update of a Valkey key prefix stopped the sink](bugs/retention/valkey-prefix-update-hangs.md)
+- [The simulator's exceptions for rewinds were too wide](bugs/retention/wide-rewind-exceptions.md)
 - [Draining a live third zone released a long retention](bugs/retention/zone-drain-releases-retention.md)
 - [Removing a lost zone's nodes, or restarting a new zone's first node, released a long retention](bugs/retention/zone-removal-releases-retention.md)
 
@@ -383,16 +535,22 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 - [An abort went to a connection that its task had already replaced](bugs/sql/abort-misses-reopened-connection.md)
 - [An added NOT NULL column made dead letters of the backlog](bugs/sql/added-not-null-column.md)
+- [The writes from arrays stopped keyed sinks that worked in 0.3.0](bugs/sql/array-writes-stop-sink.md)
 - [A reload made the PostgreSQL sink commit asynchronously](bugs/sql/asynchronous-commit-after-reload.md)
 - [A backfill hid a key's move from the sink that keeps `last`](bugs/sql/backfill-hides-moved-key.md)
+- [A versioned sink ignored keys that were created again after a tombstone and a barrier](bugs/sql/barrier-ignored-after-tombstone.md)
+- [A `bytea[]` column stored the Base64 text of each element](bugs/sql/bytea-array-stores-base64.md)
 - [A column that was added before the first claim never reached an existing table](bugs/sql/column-added-before-first-claim.md)
+- [`last` and `increment` dropped a composite value with a null field](bugs/sql/composite-value-is-dropped.md)
 - [Dead letters were stored twice after a restore without their table](bugs/sql/dead-letters-stored-twice.md)
 - [A delete was refused for a value that it never writes](bugs/sql/delete-checks-unwritten-values.md)
 - [Keys returned after a job had deleted every key](bugs/sql/deleted-every-key.md)
 - [A detached partition or a renamed progress table hid a table's writers](bugs/sql/detached-partition-loses-its-writers.md)
 - [`job drop` discarded pending dead letters](bugs/sql/drop-discards-dead-letters.md)
+- [The position table of a dropped job disabled its successor's check](bugs/sql/dropped-job-hides-moved-key.md)
 - [After a TRUNCATE, a shard kept the deletes of an adopted key table](bugs/sql/emptied-shard-keeps-earlier-deletes.md)
 - [An ended sink could still commit](bugs/sql/ended-sink-still-commits.md)
+- [`min` and `max` of a string depended on transaction boundaries outside UTF-8](bugs/sql/extremum-in-other-encoding.md)
 - [A failover hid a dropped progress table, and a restore doubled dead letters](bugs/sql/failover-hides-dropped-progress.md)
 - [A late parent row made dead letters if its table lacked `_vnode`](bugs/sql/foreign-key-without-positions.md)
 - [`deleted_keys: forget` discarded the job's own deletes after an idle job](bugs/sql/forget-discards-own-deletes.md)
@@ -402,12 +560,23 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A paused or finished SQLite sink blocked all writers during a long query](bugs/sql/idle-sqlite-sink-blocks-writers.md)
 - [An increment was added twice if a child table had the key](bugs/sql/increment-child-table.md)
 - [An increment into an inexact key kept an earlier epoch's value](bugs/sql/increment-inexact-key-order.md)
+- [After a restore to before an order barrier, an `increment` sink wrote on](bugs/sql/increment-overtakes-restored-rows.md)
+- [An `increment` sink kept the text of an earlier epoch](bugs/sql/increment-text-ends-stale.md)
+- [`job wait` succeeded between two generations although a host was unreachable](bugs/sql/job-wait-between-generations.md)
+- [Combining lost a key's last array before the JSON text `null`](bugs/sql/json-null-hides-last-array.md)
 - [Four ways past the check for a key in two partitions](bugs/sql/key-check-gaps.md)
 - [A sink took the key table of another table of its table's name](bugs/sql/key-table-of-replaced-table.md)
 - [A missing partition or a late parent row made dead letters of valid rows](bugs/sql/late-parent-makes-dead-letters.md)
+- [A later job hid a moved key, or stopped the first job falsely](bugs/sql/later-job-hides-moved-key.md)
 - [An index build on an old partition stopped the sink](bugs/sql/locks-of-unwritten-partitions.md)
 - [The records of a SQL table missed some of its writers](bugs/sql/missed-table-writers.md)
+- [A query that moved the version column revived deleted keys](bugs/sql/moved-version-column-forgets-deletes.md)
+- [Array elements and text forms were rounded without a rejection](bugs/sql/nested-values-are-rounded.md)
 - [A new job brought a deleted key back at an older version](bugs/sql/new-job-restores-deleted-key.md)
+- [A new leader restarted the tasks of a lightly loaded PostgreSQL sink](bugs/sql/new-leader-widens-narrow-sink.md)
+- [A grouped sink waited for a partition that it did not write](bugs/sql/null-groups-lock-every-partition.md)
+- [Two clusters loaded one file into a partition and into its parent](bugs/sql/partition-and-parent-race.md)
+- [Behind PgBouncer, the sinks counted their released sessions as other clients](bugs/sql/pooled-sessions-shrink-quota.md)
 - [The connection probe asked a standby](bugs/sql/probe-asks-standby.md)
 - [Several kinds of rejected row were neither named nor dead-lettered](bugs/sql/rejected-row-not-isolated.md)
 - [A removed sink was never fenced in its target](bugs/sql/removed-sink-not-fenced.md)
@@ -415,7 +584,10 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`sink add --replace` on a running job wrote an epoch twice](bugs/sql/replace-doubles-an-epoch.md)
 - [A failover soon after `sink add --replace` lost rows](bugs/sql/replace-then-failover.md)
 - [A replacement on a copy of its table brought deleted keys back](bugs/sql/replacement-on-copied-table.md)
+- [`sink add --replace` removed a working sink for one that stopped at once](bugs/sql/replacement-stops-at-missing-column.md)
 - [A dump and restore ended the stop after a data-only restore](bugs/sql/restore-ends-truncation-stop.md)
+- [The runbook's restore emptied a job's tables for good](bugs/sql/rewind-accepts-truncated-table.md)
+- [Sinks of roles with a `CONNECTION LIMIT` filled the server](bugs/sql/role-limits-fill-server.md)
 - [Rows that are restored without their progress go unnoticed](bugs/sql/rows-restored-without-progress.md)
 - [A second job sent keys to other shards of the same tables](bugs/sql/second-job-moves-shards.md)
 - [Second jobs passed the layout check and stored keys in two shards](bugs/sql/second-job-shard-layout.md)
@@ -423,6 +595,8 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
 - [Two jobs with overlapping shards started on empty tables](bugs/sql/shard-lists-on-empty-tables.md)
 - [Two jobs listed overlapping shards](bugs/sql/shard-lists-that-overlap.md)
+- [A new sharded sink opens many connections (open)](bugs/sql/sharded-sink-connection-storm.md)
+- [The log released rows that only a former primary had](bugs/sql/silent-host-releases-rows.md)
 - [Ten sinks take all connections of a server](bugs/sql/sinks-exhaust-server-connections.md)
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
 - [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)
@@ -442,3 +616,25 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A violation across keys made a dead letter of a valid row](bugs/sql/violation-across-keys.md)
 - [A worker's time zone changed what triggers and defaults computed](bugs/sql/worker-time-zone.md)
 - [Four ways to miss a writer of a table](bugs/sql/writers-without-a-visible-record.md)
+
+## bugs/tests
+
+- [`PipelineModelIT` waited for rows that could not come](bugs/tests/fault-threshold-after-start.md)
+- [`ReplayModelIT` took a released epoch for a released row](bugs/tests/idle-vnode-releases-epoch.md)
+- [`AddColumnIT` compared two different backlogs](bugs/tests/job-backlog-of-two-sinks.md)
+- [The planted fault for uncommitted rows no longer compiled](bugs/tests/planted-fault-does-not-compile.md)
+
+## bugs/valkey
+
+- [One Valkey sink deleted or missed another's internal counts](bugs/valkey/counts-dropped.md)
+- [One large vnode exhausted the heap of a Valkey sink's worker](bugs/valkey/hot-vnode-heap.md)
+- [The model tests had no fault within a commit](bugs/valkey/model-has-no-fault-within-a-commit.md)
+- [A Valkey replacement with another column list forgot the versions](bugs/valkey/replacement-forgets-versions.md)
+- [A Valkey replacement did not notice the loss of its predecessor's rows](bugs/valkey/replacement-hides-loss.md)
+- [A Valkey replacement on a new server stopped if a sink task claimed late](bugs/valkey/replacement-late-claim.md)
+- [A job's next Valkey sink could list moved shards in another order](bugs/valkey/replacement-swaps-shards.md)
+- [A Valkey restart stopped the sink with a false error](bugs/valkey/restart-stops-sink.md)
+- [A Valkey claim never finished its scan of a large server](bugs/valkey/scan-exceeds-claim.md)
+- [A failover stopped a new Valkey sink on a filled prefix](bugs/valkey/shared-prefix-failover.md)
+- [A Valkey upsert trusted its job's old versions](bugs/valkey/stale-version-state.md)
+- [A Valkey upsert applied an update as a delete](bugs/valkey/update-deletes-hash.md)

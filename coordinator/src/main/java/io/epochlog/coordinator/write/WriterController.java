@@ -436,7 +436,7 @@ public final class WriterController {
 
   private void completeCheckpoint(WriterGeneration current) {
     checkpoints.recordCommit(current.getBarrierEpoch());
-    current.closeCheckpoint(polls, log.getSpec().getSource().getRowsPerSecond());
+    current.closeCheckpoint(polls);
     changeState(new WriterState.Running(current));
     onCheckpoint.run();
     reportReplies.releaseAll();

@@ -31,10 +31,6 @@ final class WriterGeneration {
   private @Nullable PhaseTracker lastCheckpoint;
   private long barrierEpoch;
   private long barrierCutNanos;
-
-  /** The cut of the last committed checkpoint, or the start of this object. */
-  private long closedCutNanos;
-
   private boolean finalBarrierIssued;
   private long phaseStartActiveNanos;
 
@@ -61,7 +57,6 @@ final class WriterGeneration {
             .build();
     sessions = new WriterSessions(term, log, startPhase, adopted);
     barrierCutNanos = term.getLoop().getNanoTime();
-    closedCutNanos = barrierCutNanos;
     startTracker = log.getWriters().createTracker(startPhase);
     phaseStartActiveNanos = term.getActiveNanos();
   }
@@ -175,18 +170,13 @@ final class WriterGeneration {
   }
 
   /** Ends the committed checkpoint, and moves its bytes from the credit to the backlog. */
-  void closeCheckpoint(WriterPolls polls, long sourceRowsPerSecond) {
+  void closeCheckpoint(WriterPolls polls) {
     checkState(areReportsComplete(), "epoch %s is closed before all its reports", barrierEpoch);
     for (ReportPhaseRequest report : getOpenCheckpoint().getReports()) {
       polls.recordStoredBytes(
           requireNonNull(sessions.findWriter(report.getWorker())).session(),
           PendingCheckpoint.sumStoredBytes(report));
     }
-    if (sourceRowsPerSecond > 0) {
-      sessions.recordSourceUse(
-          getOpenCheckpoint().getReports(), barrierCutNanos - closedCutNanos, sourceRowsPerSecond);
-    }
-    closedCutNanos = barrierCutNanos;
     lastCheckpoint = getOpenCheckpoint().getTracker();
     openCheckpoint = null;
   }

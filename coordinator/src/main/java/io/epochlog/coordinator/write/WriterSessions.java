@@ -14,12 +14,10 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.WriterPositionTracker;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PollWriterRequest;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.SplitState;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The writers of one generation: their assignments, their sessions and their unfinished splits. */
 final class WriterSessions {
-  /** A shorter time, or one that allows fewer rows, does not show whether a writer is idle. */
-  private static final double MIN_MEASURED_SECONDS = 0.9;
-
-  private static final double MIN_MEASURED_ROWS_PER_WRITER = 20;
-
   /** One worker's writer. */
   record Writer(
       WriterAssignment assignment, WriterSession session, WriterPositionTracker position) {}
@@ -43,12 +36,6 @@ final class WriterSessions {
   private final Term term;
   private final Map<String, Writer> writersByNodeId = new LinkedHashMap<>();
   private int unfinishedSplitCount;
-
-  /** Empty until a checkpoint shows the writers' use, and again after a split has ended. */
-  private final Map<WriterSession, Double> sourceSharesBySession = new HashMap<>();
-
-  private final Map<WriterSession, Long> measuredRowCounts = new HashMap<>();
-  private double measuredSeconds;
 
   /**
    * Fixes the assignments at the log's last checkpoint, where the generation starts or is adopted.
@@ -125,58 +112,10 @@ final class WriterSessions {
    */
   void countSplits(PollWriterRequest previous, PollWriterRequest current) {
     unfinishedSplitCount += current.getUnfinishedSplitCount() - previous.getUnfinishedSplitCount();
-    if (current.getUnfinishedSplitCount() != previous.getUnfinishedSplitCount()) {
-      sourceSharesBySession.clear();
-    }
-  }
-
-  /**
-   * Adds an epoch of {@code durationNanos}, and divides the source's limit again if that is due.
-   */
-  void recordSourceUse(List<ReportPhaseRequest> reports, long durationNanos, long rowsPerSecond) {
-    for (ReportPhaseRequest report : reports) {
-      WriterSession session = requireNonNull(findWriter(report.getWorker())).session();
-      for (long rowCount : report.getSegment().getCounts().getRowCountsList()) {
-        measuredRowCounts.merge(session, rowCount, Long::sum);
-      }
-    }
-    measuredSeconds += durationNanos / 1e9;
-    double allowedRowCount = measuredSeconds * rowsPerSecond;
-    if (measuredSeconds >= MIN_MEASURED_SECONDS
-        && allowedRowCount >= MIN_MEASURED_ROWS_PER_WRITER * getWriterCount()) {
-      divideSourceLimit(allowedRowCount);
-      measuredRowCounts.clear();
-      measuredSeconds = 0;
-    }
-  }
-
-  private void divideSourceLimit(double allowedRowCount) {
-    List<WriterSession> readers =
-        listSessions().stream()
-            .filter(session -> session.getLastPoll().getUnfinishedSplitCount() > 0)
-            .toList();
-    List<SourceShares.Usage> usages =
-        readers.stream()
-            .map(
-                session ->
-                    new SourceShares.Usage(
-                        getEqualShare(session),
-                        getSourceShare(session),
-                        measuredRowCounts.getOrDefault(session, 0L) / allowedRowCount))
-            .toList();
-    double[] shares = SourceShares.divideLimit(usages);
-    for (int index = 0; index < shares.length; index++) {
-      sourceSharesBySession.put(readers.get(index), shares[index]);
-    }
-  }
-
-  /** Returns the writer's part of the source's limit. */
-  double getSourceShare(WriterSession session) {
-    return sourceSharesBySession.getOrDefault(session, getEqualShare(session));
   }
 
   /** Returns the writer's part of the splits that are still being read. */
-  private double getEqualShare(WriterSession session) {
+  double getSourceShare(WriterSession session) {
     return (double) Math.max(1, session.getLastPoll().getUnfinishedSplitCount())
         / Math.max(1, unfinishedSplitCount);
   }
