@@ -19,3 +19,7 @@ One more `javac` run for each patch, beside the test suites.
 ## Test
 
 `simulation/check-planted-faults`
+
+## A fault in code that no longer ran
+
+`resume-moved-range-at-truncation` later escaped 5,000 seeds, although it applied and compiled. The replay under former options had made the controller call another overload of `TransactionalCommitter.attachSink`, so the patched one never ran. The simulator was not weaker. The fault is now planted in `SinkTaskController.startDelivery`, where every committer passes, and seed 8 catches it.
