@@ -6,8 +6,10 @@
 
 **Fix.** The advice has moved from the source's replay check to `BackfillRules.describeRange`. It is given only if all of the job's writers of the table have one start, and never wrote another table. Otherwise the refusal says that the end is unknown, and names the procedure that gives one.
 
+**The first fix was incomplete.** It took two records with equal table ids for one table. An updated sink keeps the ids of its former table until its next claim, so the wrong offsets were still given while the sink was paused or its database was down, and for an instant otherwise. CI found that: the test failed once, in that instant. With the sink paused it failed every time. The command now reads the table's present ids, and both records must have them.
+
 **Rejected.** The right offsets do not exist: a sink changes its table at truncation points, which have no source offsets.
 
 **Cost.** A sink whose database has moved by a dump and `sink update` gets no advice, although its start still holds. The guard accepts that range.
 
-**Test.** `BackfillIT.namesTheRangeOfTheTableAsItIsNow`.
+**Test.** `BackfillIT.namesTheRangeOfTheTableAsItIsNow`, before and after the claim, and `namesTheRangeOfARenamedTable`.

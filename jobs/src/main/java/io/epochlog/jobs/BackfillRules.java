@@ -113,14 +113,17 @@ record BackfillRules(SharingRules rules, OtherWriter other, JobSpec job, SinkSpe
                   target.getStartSplitsList().equals(refused.getStartSplitsList());
               return search.isObsolete(target)
                   ? !hasSameStart
-                  : hasSameStart && haveSameTables(target, refused);
+                  : hasSameStart && haveSameTables(search, target, refused);
             });
   }
 
-  private boolean haveSameTables(TargetRecord first, TargetRecord second) {
+  /**
+   * Equal ids alone prove nothing, because an updated sink keeps those of its former table until
+   * its next claim.
+   */
+  private boolean haveSameTables(TargetSearch search, TargetRecord first, TargetRecord second) {
     JobSpec spec = other.job().getSpec();
-    return (first.getTableIdsCount() > 0
-            && first.getTableIdsList().equals(second.getTableIdsList()))
+    return (search.hasTableIds(first) && search.hasTableIds(second))
         || SinkTargets.identifyTargets(rules.connectors(), spec, first.getSpec())
             .equals(SinkTargets.identifyTargets(rules.connectors(), spec, second.getSpec()));
   }

@@ -154,6 +154,14 @@ final class TargetSearch {
             .isPresent();
   }
 
+  /**
+   * Returns whether the table now has the ids that {@code target} records, of which it needs one.
+   */
+  boolean hasTableIds(TargetRecord target) {
+    return target.getTableIdsCount() > 0
+        && fetchWriters().tableIds().containsAll(target.getTableIdsList());
+  }
+
   boolean hasStoreWriter(String sinkId) {
     return fetchWriters().storeSinkIds().contains(SinkId.parse(sinkId));
   }
@@ -185,7 +193,7 @@ final class TargetSearch {
 
   private RecordedWriters fetchWriters() {
     if (writers == null) {
-      writers = new RecordedWriters(Set.of(), Set.of(), List.of(), Optional.empty());
+      writers = new RecordedWriters(Set.of(), Set.of(), List.of(), Optional.empty(), Set.of());
       try {
         if (sink.isPresent()) {
           writers =
@@ -230,6 +238,7 @@ final class TargetSearch {
         hasUnknownRows
             ? Optional.of(
                 "was copied, or written by another cluster or by a job that is no longer recorded")
-            : Optional.empty());
+            : Optional.empty(),
+        history.tableIds());
   }
 }

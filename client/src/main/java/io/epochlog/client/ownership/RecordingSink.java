@@ -2,6 +2,7 @@ package io.epochlog.client.ownership;
 
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.JobRecord;
 import java.util.List;
@@ -21,12 +22,14 @@ public interface RecordingSink extends Sink {
    * @param foreignJobs the jobs of those sinks that have committed rows and are not in the catalog,
    *     in detail and each with one target
    * @param unrecordedRows says why the table may have rows of a log whose input is not recorded
+   * @param tableIds the present ids of the table, as in {@link TargetHistory#tableIds}
    */
   record RecordedWriters(
       Set<SinkId> sinkIds,
       Set<SinkId> storeSinkIds,
       List<JobRecord> foreignJobs,
-      Optional<String> unrecordedRows) {}
+      Optional<String> unrecordedRows,
+      Set<String> tableIds) {}
 
   /**
    * Reads the record within a few seconds, and changes nothing.

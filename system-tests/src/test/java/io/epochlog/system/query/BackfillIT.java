@@ -62,12 +62,28 @@ class BackfillIT {
     cluster.runCommand("job", "wait", "backfill");
     assertThat(queryNumber("SELECT sum(count) FROM counts")).isEqualTo(savedRowCount);
 
+    // While the sink is paused, the cluster still has the id of its former table.
     String moved = formatSink("counts", "moved", COUNT_QUERY);
     postgres.executeSql("CREATE TABLE moved (LIKE counts INCLUDING ALL)");
+    cluster.runCommand("sink", "pause", JOB_NAME, "counts");
     cluster.runCommand("sink", "update", JOB_NAME, writeFile(moved));
-    assertThat(submitRefusedJob(LATEST, moved))
-        .contains("the end of a backfill is unknown")
-        .doesNotContain("end_offsets");
+    assertEndIsUnknown(moved);
+    cluster.runCommand("sink", "resume", JOB_NAME, "counts");
+    saveRow();
+    assertEndIsUnknown(moved);
+  }
+
+  @Test
+  void namesTheRangeOfARenamedTable() throws Exception {
+    startJob();
+    addSink(formatSink("counts", "counts", COUNT_QUERY));
+    String renamed = formatSink("counts", "renamed", COUNT_QUERY);
+    cluster.runCommand("sink", "pause", JOB_NAME, "counts");
+    postgres.executeSql("ALTER TABLE counts RENAME TO renamed");
+    cluster.runCommand("sink", "update", JOB_NAME, writeFile(renamed));
+
+    assertThat(submitRefusedJob(LATEST, renamed))
+        .contains("needs end_offsets: [2], and start_offsets: [1] in place of start");
   }
 
   @Test
@@ -117,6 +133,12 @@ class BackfillIT {
   private void sendRow() throws Exception {
     topic.sendValues(
         0, List.of("{\"id\": 1, \"v\": 1, \"note\": \"row %d\"}".formatted(savedRowCount)));
+  }
+
+  private void assertEndIsUnknown(String sink) throws IOException {
+    assertThat(submitRefusedJob(LATEST, sink))
+        .contains("the end of a backfill is unknown")
+        .doesNotContain("end_offsets");
   }
 
   private String submitRefusedJob(String sourceOptions, String sink) throws IOException {

@@ -38,6 +38,7 @@ record TargetInspector(SqlSinkOptions options, ShardReader reader) {
     Set<SinkId> otherSinkIds = new HashSet<>();
     Map<SinkId, JobRecord> foreignJobs = new LinkedHashMap<>();
     List<String> unrecordedRows = new ArrayList<>();
+    Set<String> tableIds = new HashSet<>();
     visitShards(
         (_, location) -> {
           TableWriters writers = new TableWriters(location, knownSinks);
@@ -61,12 +62,14 @@ record TargetInspector(SqlSinkOptions options, ShardReader reader) {
             }
           }
           writers.findUnrecordedRows(options).ifPresent(unrecordedRows::add);
+          tableIds.addAll(location.listTableIds(location.table()));
         });
     return new RecordingSink.RecordedWriters(
         sinkIds,
         Sets.union(sinkIds, otherSinkIds),
         List.copyOf(foreignJobs.values()),
-        unrecordedRows.stream().findFirst());
+        unrecordedRows.stream().findFirst(),
+        tableIds);
   }
 
   /** Implements {@link Sink#findMisplacedRow} for a table with the column {@code _vnode}. */

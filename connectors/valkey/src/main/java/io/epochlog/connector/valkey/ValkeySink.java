@@ -173,7 +173,7 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
             return true;
           });
     }
-    return new RecordedWriters(sinkIds, sinkIds, foreignJobs, Optional.empty());
+    return new RecordedWriters(sinkIds, sinkIds, foreignJobs, Optional.empty(), Set.of());
   }
 
   @Override
