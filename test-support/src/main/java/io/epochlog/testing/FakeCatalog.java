@@ -19,12 +19,14 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.FormerTable;
 import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -76,6 +78,15 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     return listJobs().stream().filter(job -> job.getLogId().equals(logId)).findFirst();
   }
 
+  @Override
+  public List<FormerTable> listFormerTables(SinkClaim claim) {
+    return jobs.stream()
+        .filter(job -> !job.record.getLogId().equals(claim.logId().toString()))
+        .flatMap(job -> job.formerTables.stream())
+        .map(FormerTable.Builder::build)
+        .toList();
+  }
+
   /** A job with at most one present sink. */
   public final class FakeJob {
     private final JobRecord.Builder record =
@@ -83,6 +94,7 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     private final Schema schema;
     private final int rangeCount;
     private final List<PredecessorSink> replacedSinks = new ArrayList<>();
+    private final List<FormerTable.Builder> formerTables = new ArrayList<>();
     private TableAdoption.Builder adoption = TableAdoption.newBuilder();
     private long generation;
 
@@ -133,6 +145,22 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     public void updateSink(ConnectorOptions options) {
       endTarget();
       addTarget(getTarget().getSinkId(), options);
+    }
+
+    /** Is {@link #updateSink} to another table, after {@code rowCount} retained rows of vnode 0. */
+    public void leaveTable(ConnectorOptions options, long rowCount) {
+      FormerTable.Builder table =
+          FormerTable.newBuilder()
+              .setJobName(record.getSpec().getName())
+              .setSpec(getTarget().getSpec())
+              .addEndSequences(rowCount)
+              .addAllEndSequences(Collections.nCopies(VNODE_COUNT - 1, 0L));
+      table
+          .addProgressOwnersBuilder()
+          .setSinkId(getTarget().getSinkId())
+          .setConnector(options.toSpec());
+      formerTables.add(table);
+      updateSink(options);
     }
 
     /** Replaces the present sink. */

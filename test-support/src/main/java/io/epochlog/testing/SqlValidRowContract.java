@@ -5,13 +5,16 @@ import static io.epochlog.core.row.Operation.DELETE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.FakeCatalog.FakeJob;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +73,53 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
     assertThat(queryText("SELECT city FROM events"))
         .as("a key that only the key table has")
         .containsExactly("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForTheReplayOfASinkThatHasLeftTheTable(boolean keepsFirstCommit) throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob former = catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    executeSql("CREATE TABLE events (id bigint PRIMARY KEY, version bigint, name text)");
+    if (keepsFirstCommit) {
+      commitRow(former, 1, 1);
+    }
+    // The store lacks the last of the rows that the log has recorded.
+    former.leaveTable(createOptions("archive"), keepsFirstCommit ? 2 : 1);
+    FakeJob later = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+
+    assertFailure(SinkException.Kind.RETRYABLE, () -> commitRow(later, 1, 3))
+        .contains("epochlog sink rewind job0 warehouse");
+    former.updateSink(upsert);
+    commitRow(former, 1, 2);
+    commitRow(later, 1, 3);
+
+    assertThat(queryText("SELECT version FROM events")).containsExactly("3");
+  }
+
+  @Test
+  void waitsForTheReplayOfAnotherClustersSink() throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob former = new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    commitRow(former, 1, 1);
+    former.leaveTable(createOptions("archive"), 2);
+    FakeJob later = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertFailure(SinkException.Kind.RETRYABLE, () -> commitRow(later, 1, 3)));
+    assertThat(queryText("SELECT version FROM events")).containsExactly("3");
+  }
+
+  @Test
+  void appendsBeforeTheReplayOfASinkThatHasLeftTheTable() throws Exception {
+    FakeJob former = submitJob(catalog, "a");
+    commitRow(former, 1, 1);
+    former.leaveTable(createOptions("archive"), 2);
+
+    commitRow(submitJob(catalog, "b"), 2, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package io.epochlog.client.ownership;
 
 import com.google.common.hash.Hashing;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.rpc.proto.FormerTable;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -30,6 +32,9 @@ public record OwnershipContext(
 
     /** Returns one job in detail. */
     Optional<JobRecord> findJob(String logId) throws SinkException;
+
+    /** Returns the tables that other sinks have left, and that may be the table of this claim. */
+    List<FormerTable> listFormerTables(SinkClaim claim) throws SinkException;
   }
 
   /**

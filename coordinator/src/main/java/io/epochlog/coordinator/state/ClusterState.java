@@ -10,6 +10,7 @@ import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.coordinator.proto.WorkerRecord;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.state.job.JobCatalog;
+import io.epochlog.coordinator.state.sink.FormerTables;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.DrainNodeRequest;
@@ -114,6 +115,11 @@ public final class ClusterState {
 
   /** Describes the sources and targets of the present and the dropped jobs. */
   public GetJobCatalogResponse describeJobs(GetJobCatalogRequest request) {
+    if (request.hasFormerTables()) {
+      return GetJobCatalogResponse.newBuilder()
+          .addAllFormerTables(FormerTables.listTables(this, request.getFormerTables()))
+          .build();
+    }
     GetJobCatalogResponse.Builder response = catalog.describeJobs(getLogs(), request);
     response.getJobsBuilderList().forEach(job -> job.setFeatureLevel(featureLevel.getNumber()));
     return response

@@ -37,7 +37,8 @@ public final class CommandLedger {
         .addAllAppliedCommandIds(appliedIds);
   }
 
-  long getCommandCount() {
+  /** Returns the number of the latest command, which may be the one that is being applied. */
+  public long getCommandCount() {
     return commandCount;
   }
 

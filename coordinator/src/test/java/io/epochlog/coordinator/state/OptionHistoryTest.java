@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
@@ -11,6 +10,8 @@ import io.epochlog.rpc.proto.AddSinkRequest;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.ColumnMessage;
+import io.epochlog.rpc.proto.FormerTable;
+import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.RewindSinkRequest;
@@ -177,20 +178,65 @@ class OptionHistoryTest extends StateMachineFixture {
   }
 
   @Test
-  void doesNotReplayIntoATableInWhichALaterSinkHasCommitted() {
-    NewSink.Builder laterSink = createSink(SECOND_SINK_ID);
-    laterSink.getSpecBuilder().setConnector(getSink().getSpec().getConnector());
+  void namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased() {
+    addSecondSink();
+    assertThat(listFormerTables(SECOND_SINK_ID)).isEmpty();
+    updateSink("old-server", "archive");
+    assertThat(listFormerTables(SECOND_SINK_ID))
+        .as("before the first claim")
+        .flatMap(FormerTable::getEndSequencesList)
+        .containsExactly(20L);
+    claimVnodes("2", 20);
+    assertThat(listFormerTables(SECOND_SINK_ID).getFirst().getLossSuspected()).isFalse();
+    assertThat(listFormerTables(SINK_ID)).isEmpty();
+
+    requestRewind(RewindSinkRequest.newBuilder());
+    assertThat(listFormerTables(SECOND_SINK_ID).getFirst().getLossSuspected()).isTrue();
+    claimVnodes("2", 10);
+    assertThat(listFormerTables(SECOND_SINK_ID).getFirst().getLossSuspected()).isTrue();
+    claimVnodes("1", 20);
+    claimVnodes("2", 20);
+    deliverEpochs(20);
+
+    assertThat(listFormerTables(SECOND_SINK_ID)).isEmpty();
+  }
+
+  @Test
+  void replayDoesNotWaitForASinkThatHasLeftTheTableLater() {
+    addSecondSink();
+    SinkSpec.Builder laterSpec = getLog().findSink(SECOND_SINK_ID).getSpec().toBuilder();
     updateSink("old-server", "archive");
     claimVnodes("2", 20);
+    laterSpec.getConnectorBuilder().getOptionsBuilder(1).setValues(0, "other");
     applyCommand(
         Command.newBuilder()
-            .setAddSink(AddSinkRequest.newBuilder().setJobName("job").setSink(laterSink)));
-    commitEpoch();
-    truncateToHead(SECOND_SINK_ID);
+            .setUpdateSink(
+                UpdateSinkRequest.newBuilder()
+                    .setJobName("job")
+                    .setSinkName(SECOND_SINK_ID)
+                    .setSpec(laterSpec)));
     requestRewind(RewindSinkRequest.newBuilder());
-    submitClaim(createClaim("7", "2", 10));
+    claimVnodes("2", 10);
 
-    assertFailsWith("january", () -> assertThat(listAssignedOptions()).contains("archive"));
+    assertThat(listAssignedOptions()).contains("january");
+    assertThat(listFormerTables(SINK_ID)).isEmpty();
+    requestRewind(RewindSinkRequest.newBuilder().setUseCurrentOptions(true));
+    updateSink("old-server", "january");
+    assertThat(listFormerTables(SINK_ID)).hasSize(1);
+  }
+
+  private void addSecondSink() {
+    NewSink.Builder sink = createSink(SECOND_SINK_ID);
+    sink.getSpecBuilder().setConnector(getSink().getSpec().getConnector());
+    applyCommand(
+        Command.newBuilder()
+            .setAddSink(AddSinkRequest.newBuilder().setJobName("job").setSink(sink)));
+  }
+
+  private List<FormerTable> listFormerTables(String sinkId) {
+    GetJobCatalogRequest.Builder request = GetJobCatalogRequest.newBuilder();
+    request.getFormerTablesBuilder().setLogId(LOG_ID).setSinkId(sinkId);
+    return machine.getState().describeJobs(request.build()).getFormerTablesList();
   }
 
   private void updateSink(String url, String table) {

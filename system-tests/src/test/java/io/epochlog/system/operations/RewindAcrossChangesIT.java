@@ -82,6 +82,44 @@ class RewindAcrossChangesIT {
   }
 
   @Test
+  void laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt() throws Exception {
+    changeSink("update", "table: february, mode: upsert");
+    waitForNewCommits();
+    pauseAndDrain();
+    Path laterSink =
+        Files.writeString(
+            getPath("later.yaml"),
+            "{name: later, type: sqlite, path: warehouse.db, table: january, mode: upsert}");
+    cluster.runCommand("sink", "add", "events", laterSink.toString(), "--allow-replay");
+    cluster.runCommand("job", "resume", "events");
+    waitForNewCommits();
+    pauseAndDrain();
+    cluster.runCommand("sink", "wait", "events", "later");
+    List<String> expectedJanuary = readRows("january");
+
+    cluster.runCommand("sink", "pause", "events", "warehouse");
+    cluster.runCommand("sink", "pause", "events", "later");
+    Files.copy(getPath("backup.db"), getPath("warehouse.db"), StandardCopyOption.REPLACE_EXISTING);
+    cluster.runCommand("sink", "resume", "events", "later");
+    cluster.runCommand("sink", "rewind", "events", "later", "--trust-target");
+    cluster.waitForJob(
+        "a wait or a delivery of the later sink",
+        job ->
+            job.getSinksList().stream()
+                .filter(sink -> sink.getName().equals("later"))
+                .anyMatch(
+                    sink ->
+                        sink.getBacklogRows() == 0
+                            || sink.getLastError().contains("sink rewind events warehouse")));
+    cluster.runCommand("sink", "rewind", "events", "warehouse", "--trust-target");
+    cluster.runCommand("sink", "resume", "events", "warehouse");
+    cluster.runCommand("sink", "wait", "events", "warehouse");
+    cluster.runCommand("sink", "wait", "events", "later");
+
+    assertThat(readRows("january")).isEqualTo(expectedJanuary);
+  }
+
+  @Test
   void successorStopsOnlyIfTheTableWasReplacedWhileItsPredecessorWasPaused() throws Exception {
     pauseAndDrain();
     changeSink("add", "table: january, mode: upsert, progress_table: other", "--replace=warehouse");
@@ -112,7 +150,9 @@ class RewindAcrossChangesIT {
   /** Waits until every key has had a further row. */
   private void waitForNewCommits() {
     long rowCount = cluster.getJob().getSavedRows() + 50;
-    cluster.waitForJob("new commits", job -> job.getSinks(0).getCommittedRows() > rowCount);
+    cluster.waitForJob(
+        "new commits",
+        job -> job.getSinksList().stream().anyMatch(sink -> sink.getCommittedRows() > rowCount));
   }
 
   private void pauseAndDrain() {

@@ -1,10 +1,14 @@
 package io.epochlog.worker.sink;
 
 import com.google.common.base.Throwables;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.stream.ReaderContext;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.proto.FormerTable;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
+import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.Request;
@@ -33,6 +37,20 @@ record CatalogClient(ReaderContext context, ReaderAssignment assignment)
     return fetchJobs(logId).stream().findFirst().map(this::applyFormerOptions);
   }
 
+  @Override
+  public List<FormerTable> listFormerTables(SinkClaim claim) throws SinkException {
+    if (!FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_5)) {
+      return List.of();
+    }
+    GetJobCatalogRequest.Builder request = GetJobCatalogRequest.newBuilder();
+    request
+        .getFormerTablesBuilder()
+        .setLogId(claim.logId().toString())
+        .setSinkId(claim.sinkId().toString())
+        .setShardIndex(claim.shardIndex());
+    return fetchCatalog(request).getFormerTablesList();
+  }
+
   /** Gives the sink the options that its sink task replays, unless it was updated again. */
   private JobRecord applyFormerOptions(JobRecord job) {
     if (!assignment.hasCurrentConnector()) {
@@ -50,17 +68,18 @@ record CatalogClient(ReaderContext context, ReaderAssignment assignment)
   }
 
   private List<JobRecord> fetchJobs(String logId) throws SinkException {
-    Request request =
-        Request.newBuilder()
-            .setGetJobCatalog(GetJobCatalogRequest.newBuilder().setLogId(logId))
-            .build();
+    return fetchCatalog(GetJobCatalogRequest.newBuilder().setLogId(logId)).getJobsList();
+  }
+
+  private GetJobCatalogResponse fetchCatalog(GetJobCatalogRequest.Builder selection)
+      throws SinkException {
+    Request request = Request.newBuilder().setGetJobCatalog(selection).build();
     try {
       return CompletableFuture.supplyAsync(
               () -> context.coordinator().call(request, CALL_TIMEOUT), context.loop())
           .thenCompose(Function.identity())
           .get(CALL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-          .getGetJobCatalog()
-          .getJobsList();
+          .getGetJobCatalog();
     } catch (ExecutionException | TimeoutException | InterruptedException e) {
       if (e instanceof InterruptedException) {
         Thread.currentThread().interrupt();

@@ -216,9 +216,7 @@ final class InputCheck {
   }
 
   private List<VnodeProgress> readProgress(SinkId sinkId, TableName table) throws SQLException {
-    return ProgressStore.readAllProgress(
-        location.connection(),
-        "(SELECT * FROM %s WHERE sink_id = '%s') selected".formatted(table, sinkId));
+    return ProgressStore.readSinkProgress(location.connection(), table, sinkId);
   }
 
   /** The offsets in a record may be outdated, so its job counts as reading all of its input. */

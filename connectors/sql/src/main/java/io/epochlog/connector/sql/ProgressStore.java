@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -70,6 +71,13 @@ public class ProgressStore {
     return Statements.queryRows(connection, sql, ProgressRow::readRow).stream()
         .flatMap(row -> row.progress().listProgress().stream())
         .toList();
+  }
+
+  /** Returns the progress of every vnode that the sink {@code sinkId} has claimed. */
+  static List<VnodeProgress> readSinkProgress(Connection connection, TableName table, SinkId sinkId)
+      throws SQLException {
+    return readAllProgress(
+        connection, "(SELECT * FROM %s WHERE sink_id = '%s') selected".formatted(table, sinkId));
   }
 
   /** Returns the statement that creates the table if it is missing. */

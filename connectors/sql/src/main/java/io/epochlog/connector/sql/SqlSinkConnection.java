@@ -54,6 +54,7 @@ public final class SqlSinkConnection implements SinkConnection {
   private @Nullable TableNames names;
   private boolean hasRecordedStore;
   private @Nullable TableOwnership ownership;
+  private @Nullable ReplayOrderCheck pendingOrderCheck;
   private @Nullable ProgressStore progress;
   private @Nullable TargetTable target;
   private @Nullable UpdatePairer updatePairer;
@@ -122,6 +123,7 @@ public final class SqlSinkConnection implements SinkConnection {
       }
       session.verifyCommit();
       progress = store;
+      pendingOrderCheck = new ReplayOrderCheck(location, options, claim);
       return stored;
     } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
@@ -382,6 +384,10 @@ public final class SqlSinkConnection implements SinkConnection {
   /** The progress row is the first lock, which costs a commit of one buffer no round trip. */
   private void beginTransaction(List<ProgressUpdate> updates) throws SQLException, SinkException {
     ProgressStore store = requireNonNull(progress);
+    if (pendingOrderCheck != null) {
+      pendingOrderCheck.checkFormerWriters();
+      pendingOrderCheck = null;
+    }
     store.verifyUpdate(requireNonNull(target).beginTransaction(store.buildUpdate(updates)));
   }
 

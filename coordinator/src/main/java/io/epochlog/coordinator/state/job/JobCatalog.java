@@ -239,7 +239,7 @@ public final class JobCatalog {
   }
 
   /** Returns the sink's type, and its option {@code table} without schema, quotes or case. */
-  private static List<String> findTableName(SinkSpec sink) {
+  public static List<String> findTableName(SinkSpec sink) {
     Stream<String> names =
         sink.getConnector().getOptionsList().stream()
             .filter(option -> option.getKey().equals("table"))

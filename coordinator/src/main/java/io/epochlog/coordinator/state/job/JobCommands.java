@@ -134,7 +134,11 @@ public final class JobCommands {
       log.getSinks()
           .forEach(
               sink ->
-                  sink.recordFormerOptions(log.getSpec(), sink.getSpec(), /* addsColumn= */ true));
+                  sink.recordFormerOptions(
+                      log.getSpec(),
+                      sink.getSpec(),
+                      /* addsColumn= */ true,
+                      state.getLedger().getCommandCount()));
     }
     log.setSpec(spec.build());
     if (update.hasPaused()) {
@@ -219,7 +223,7 @@ public final class JobCommands {
     addSink(log, addition.getSink(), record, replaced);
     if (inherits && recordsSinkHistory()) {
       requireNonNull(log.findSink(addition.getSink().getSinkId()))
-          .inheritOptions(log.getSpec(), replaced);
+          .inheritOptions(log.getSpec(), replaced, state.getLedger().getCommandCount());
     }
     state.removeSink(log, replaced);
   }
@@ -302,7 +306,8 @@ public final class JobCommands {
           sink.recordFormerOptions(
               state.getJob(update.getJobName()).getSpec(),
               update.getSpec(),
-              /* addsColumn= */ false);
+              /* addsColumn= */ false,
+              state.getLedger().getCommandCount());
         }
       }
     }

@@ -24,12 +24,13 @@ import java.util.stream.IntStream;
  * claim has fenced every commit under the former options, so later options apply to the backlog.
  */
 public final class OptionHistory {
-  private static final long UNKNOWN_END = -1;
+  static final long UNKNOWN_END = -1;
 
   private static final class Version {
     private final int columnCount;
     private final List<String> tableIds;
     private final long[] endSequences;
+    private final long endCommandNumber;
 
     /** The vnodes whose store was found before their end, and has not reached it since. */
     private final BitSet replayingVnodes;
@@ -41,6 +42,7 @@ public final class OptionHistory {
       columnCount = stored.getColumnCount();
       tableIds = stored.getTableIdsList();
       endSequences = Longs.toArray(stored.getEndSequencesList());
+      endCommandNumber = stored.getEndCommandNumber();
       replayingVnodes = BitSet.valueOf(stored.getReplayingVnodes().toByteArray());
     }
 
@@ -50,6 +52,7 @@ public final class OptionHistory {
           .setColumnCount(columnCount)
           .addAllTableIds(tableIds)
           .addAllEndSequences(Longs.asList(endSequences))
+          .setEndCommandNumber(endCommandNumber)
           .setReplayingVnodes(ByteString.copyFrom(replayingVnodes.toByteArray()))
           .build();
     }
@@ -109,7 +112,8 @@ public final class OptionHistory {
   }
 
   /** Records {@code spec} and the schema of {@code job}, just before one of them is replaced. */
-  void recordChange(SinkSpec spec, SinkSpec next, JobSpec job, List<String> tableIds) {
+  void recordChange(
+      SinkSpec spec, SinkSpec next, JobSpec job, List<String> tableIds, long commandNumber) {
     if (!RowOptions.haveSameOption(spec, next, "key_prefix")) {
       // Each key_prefix has its own progress and timeline, to which no end sequence applies.
       clearVersions();
@@ -123,11 +127,29 @@ public final class OptionHistory {
           new Version(
               FormerOptionsRecord.newBuilder()
                   .setSpec(spec)
+                  .setEndCommandNumber(commandNumber)
                   .setColumnCount(job.getSchema().getColumnsCount())
                   .addAllTableIds(isReplaying() ? List.of() : tableIds)
                   .addAllEndSequences(Longs.asList(endSequences))
                   .build()));
     }
+  }
+
+  /** Returns the version that {@code shard} replays, if any. */
+  Optional<FormerOptionsRecord> findReplayedRecord(VnodeRange shard) {
+    return findReplayedVersion(shard).map(Version::toRecord);
+  }
+
+  /** Returns the versions after which the sink has got another target, oldest first. */
+  List<FormerOptionsRecord> listTargetChanges(SinkSpec present) {
+    List<FormerOptionsRecord> changes = new ArrayList<>();
+    for (int index = 0; index < versions.size(); index++) {
+      SinkSpec next = index + 1 < versions.size() ? versions.get(index + 1).spec : present;
+      if (!RowOptions.haveSameTarget(versions.get(index).spec, next)) {
+        changes.add(versions.get(index).toRecord());
+      }
+    }
+    return changes;
   }
 
   /** Returns whether {@code present} names another table, in which no claim has been accepted. */

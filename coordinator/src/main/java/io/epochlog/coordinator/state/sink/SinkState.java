@@ -267,21 +267,22 @@ public final class SinkState {
    * would treat the committed rows differently. It needs feature level 0.5.
    */
   @StateMachineOnly
-  public void recordFormerOptions(JobSpec job, SinkSpec next, boolean addsColumn) {
+  public void recordFormerOptions(
+      JobSpec job, SinkSpec next, boolean addsColumn, long commandNumber) {
     boolean changesRows =
         (addsColumn && QueryPlans.selectsAddedColumns(spec.getConnector()))
             || !RowOptions.haveSameEffect(spec, next);
     // The progress of these is in the cluster or in the table itself, and they only append.
     if (changesRows && !spec.getConsumer() && !spec.getCoordinated()) {
-      optionHistory.recordChange(spec, next, job, claims.listTableIds());
+      optionHistory.recordChange(spec, next, job, claims.listTableIds(), commandNumber);
     }
   }
 
   /** Records the options of {@code replaced}, whose progress this sink has just inherited. */
   @StateMachineOnly
-  public void inheritOptions(JobSpec job, SinkState replaced) {
+  public void inheritOptions(JobSpec job, SinkState replaced, long commandNumber) {
     if (!spec.getCoordinated() && !RowOptions.haveSameEffect(replaced.spec, spec)) {
-      optionHistory.recordChange(replaced.spec, spec, job, claims.listTableIds());
+      optionHistory.recordChange(replaced.spec, spec, job, claims.listTableIds(), commandNumber);
     }
   }
 
