@@ -13,6 +13,7 @@ import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.util.NumberSequenceIterator;
+import org.apache.flink.util.function.SerializableSupplier;
 
 /** Emits about 5,000 consecutive indexes a second, and can become idle before a given one. */
 final class IndexSource extends NumberSequenceSource {
@@ -20,9 +21,9 @@ final class IndexSource extends NumberSequenceSource {
   private static final long POLL_DELAY_NANOS = 150_000;
   private static final AtomicLong CHECKPOINTED_INDEX = new AtomicLong();
 
-  private final long idleIndex;
+  private final SerializableSupplier<Long> idleIndex;
 
-  private IndexSource(long lastIndex, long idleIndex) {
+  private IndexSource(long lastIndex, SerializableSupplier<Long> idleIndex) {
     super(0, lastIndex);
     this.idleIndex = idleIndex;
   }
@@ -30,6 +31,14 @@ final class IndexSource extends NumberSequenceSource {
   /** The stream ends only if {@code idleIndex} is above {@code indexCount}. */
   static DataStream<Long> addSource(
       StreamExecutionEnvironment environment, long indexCount, long idleIndex) {
+    return addSource(environment, indexCount, () -> idleIndex);
+  }
+
+  /** The stream continues once {@code idleIndex} returns a higher index. */
+  static DataStream<Long> addSource(
+      StreamExecutionEnvironment environment,
+      long indexCount,
+      SerializableSupplier<Long> idleIndex) {
     CHECKPOINTED_INDEX.set(0);
     return environment
         .fromSource(
@@ -52,11 +61,11 @@ final class IndexSource extends NumberSequenceSource {
 
   private static final class Reader
       extends IteratorSourceReader<Long, NumberSequenceIterator, NumberSequenceSplit> {
-    private final long idleIndex;
+    private final SerializableSupplier<Long> idleIndex;
 
     private long firstIndex = -1;
 
-    Reader(SourceReaderContext context, long idleIndex) {
+    Reader(SourceReaderContext context, SerializableSupplier<Long> idleIndex) {
       super(context);
       this.idleIndex = idleIndex;
     }
@@ -70,7 +79,7 @@ final class IndexSource extends NumberSequenceSource {
     @Override
     public InputStatus pollNext(ReaderOutput<Long> output) {
       LockSupport.parkNanos(POLL_DELAY_NANOS);
-      return (iterator == null ? firstIndex : iterator.getCurrent()) == idleIndex
+      return (iterator == null ? firstIndex : iterator.getCurrent()) == idleIndex.get()
           ? InputStatus.MORE_AVAILABLE
           : super.pollNext(output);
     }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
@@ -45,6 +46,9 @@ class PipelineModelIT {
 
   /** For each Flink job, by its name. */
   private static final Map<String, Integer> ROWS_UNTIL_FAULT = new ConcurrentHashMap<>();
+
+  /** The index before which the first Flink job's input waits. */
+  private static final AtomicLong IDLE_INDEX = new AtomicLong();
 
   private final Map<String, String> savepointsByName = new HashMap<>();
   private final Random random = new Random(SEED);
@@ -80,7 +84,9 @@ class PipelineModelIT {
               .add("{\"id\":%d,\"total\":%d}".formatted(id, 2 * sum));
         }
         long backupTotal = phase == 1 ? createBackup(sums) : 0;
-        // Read before the Flink jobs start, because they can finish the phase within 2 s.
+        // The phase's last rows follow the kills, however late this thread is.
+        IDLE_INDEX.set(endIndex - PHASE_ROW_COUNT / 4);
+        // Read before the Flink jobs start, because they can reach that index within 2 s.
         long startRowCount = fixture.getJob(doubles).getSavedRows();
         Map<String, JobClient> jobsByName =
             Map.of(
@@ -90,7 +96,6 @@ class PipelineModelIT {
                         1 + phase,
                         sums,
                         sums,
-                        endIndex,
                         "SELECT id, SUM(inject_fault('first', id + 1)) FROM (SELECT MOD(MOD(f0 * f0, %d), 1 + MOD(f0, CAST(20 AS BIGINT))) AS id, f0 FROM events) GROUP BY id"
                             .formatted(KEY_MODULUS)),
                 "second",
@@ -99,7 +104,6 @@ class PipelineModelIT {
                         1 + (phase + 1) % 3,
                         sums,
                         doubles,
-                        endIndex,
                         "SELECT id, inject_fault('second', 2 * total) FROM sums"));
         injectFaults(phase, doubles, startRowCount, kafka);
         if (phase == 1) {
@@ -168,6 +172,7 @@ class PipelineModelIT {
       nodes.add(fixture.getNode(phase == 0 ? "blob-" + random.nextInt(3) : "coordinator-0"));
     }
     nodes.forEach(LocalNode::killProcess);
+    IDLE_INDEX.addAndGet(PHASE_ROW_COUNT / 4);
     for (LocalNode node : nodes) {
       node.startProcess();
     }
@@ -184,7 +189,6 @@ class PipelineModelIT {
       int parallelism,
       String inputJob,
       String outputJob,
-      long endIndex,
       String query) {
     Configuration configuration = LogFixture.createFlinkConfiguration();
     configuration.setString("table.exec.sink.require-on-conflict", "false");
@@ -196,7 +200,7 @@ class PipelineModelIT {
         StreamExecutionEnvironment.createLocalEnvironment(parallelism, configuration);
     StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
     tables.createTemporaryView(
-        "events", IndexSource.addSource(environment, Integer.MAX_VALUE, endIndex).rebalance());
+        "events", IndexSource.addSource(environment, Integer.MAX_VALUE, () -> IDLE_INDEX.get()).rebalance());
     tables.createTemporaryFunction("inject_fault", FaultInjector.class);
     String table =
         "CREATE TABLE %s (id BIGINT PRIMARY KEY NOT ENFORCED, total BIGINT) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)";
