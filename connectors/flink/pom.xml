@@ -220,6 +220,7 @@
                     <include>OpenUpdateIT</include>
                     <include>PredecessorRestoreIT</include>
                     <include>SourceModelIT</include>
+                    <include>SourceWatermarkIT</include>
                     <include>Sql*IT</include>
                   </includes>
                   <groups>oldest-flink</groups>

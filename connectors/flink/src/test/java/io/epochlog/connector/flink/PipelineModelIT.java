@@ -185,11 +185,7 @@ class PipelineModelIT {
   }
 
   private JobClient startJob(
-      String name,
-      int parallelism,
-      String inputJob,
-      String outputJob,
-      String query) {
+      String name, int parallelism, String inputJob, String outputJob, String query) {
     Configuration configuration = LogFixture.createFlinkConfiguration();
     configuration.setString("table.exec.sink.require-on-conflict", "false");
     if (savepointsByName.containsKey(name)) {
@@ -200,7 +196,8 @@ class PipelineModelIT {
         StreamExecutionEnvironment.createLocalEnvironment(parallelism, configuration);
     StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
     tables.createTemporaryView(
-        "events", IndexSource.addSource(environment, Integer.MAX_VALUE, () -> IDLE_INDEX.get()).rebalance());
+        "events",
+        IndexSource.addSource(environment, Integer.MAX_VALUE, () -> IDLE_INDEX.get()).rebalance());
     tables.createTemporaryFunction("inject_fault", FaultInjector.class);
     String table =
         "CREATE TABLE %s (id BIGINT PRIMARY KEY NOT ENFORCED, total BIGINT) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)";

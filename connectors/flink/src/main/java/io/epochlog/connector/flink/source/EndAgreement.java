@@ -19,9 +19,6 @@ final class EndAgreement {
   /** Each attempt gets it once, because an event for a finished task would fail the job. */
   private EndEvent.@Nullable Decision decision;
 
-  /** Without alignment no subtask becomes idle, because that could make its later rows late. */
-  private boolean hasAlignment;
-
   EndAgreement(int subtaskCount, BiConsumer<Integer, EndEvent> sender) {
     this.subtaskCount = subtaskCount;
     this.sender = sender;
@@ -48,19 +45,10 @@ final class EndAgreement {
           == subtaskCount) {
         decision = new EndEvent.Decision(proposal.epoch());
         proposedEpochsBySubtask.keySet().forEach(this::startSubtask);
-      } else if (hasAlignment) {
-        requestIdleStatus(subtask);
       }
-    } else if (event instanceof EndEvent.AlignmentPause) {
-      hasAlignment = true;
-      proposedEpochsBySubtask.keySet().forEach(this::requestIdleStatus);
     } else {
       proposedEpochsBySubtask.remove(subtask);
       sender.accept(subtask, new EndEvent.Continuation());
     }
-  }
-
-  private void requestIdleStatus(int subtask) {
-    sender.accept(subtask, new EndEvent.IdleRequest());
   }
 }

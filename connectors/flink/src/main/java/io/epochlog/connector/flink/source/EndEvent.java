@@ -13,12 +13,6 @@ sealed interface EndEvent extends SourceEvent {
   /** The subtask's proposal no longer counts. */
   record Continuation() implements EndEvent {}
 
-  /** Watermark alignment has paused the subtask, which proposes no end until it resumes. */
-  record AlignmentPause() implements EndEvent {}
-
-  /** The subtask must leave the alignment group's minimum while its proposal counts. */
-  record IdleRequest() implements EndEvent {}
-
   /** Every subtask ends after {@code epoch}. */
   record Decision(long epoch) implements EndEvent {}
 }

@@ -20,6 +20,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   private final Set<ReadProgress> restored;
 
   private final EndAgreement end;
+  private @Nullable WatermarkAgreement watermarks;
   private final Set<Integer> reportedSubtasks = new HashSet<>();
   private final Set<Integer> waitingSubtasks = new HashSet<>();
   private final Set<Integer> answeredSubtasks = new HashSet<>();
@@ -33,13 +34,17 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   ProgressEnumerator(SplitEnumeratorContext<ReadProgress> context, List<ReadProgress> stored) {
     this.context = context;
     restored = new LinkedHashSet<>(stored);
-    end = new EndAgreement(context.currentParallelism(), this::sendEndEvent);
+    end = new EndAgreement(context.currentParallelism(), this::sendEvent);
   }
 
   @Override
   public void handleSourceEvent(int subtask, SourceEvent event) {
     if (event instanceof EndEvent endEvent) {
       end.handleEvent(subtask, endEvent);
+      return;
+    }
+    if (event instanceof WatermarkEvent.Report report) {
+      getWatermarks().handleReport(subtask, report).ifPresent(grant -> sendEvent(subtask, grant));
       return;
     }
     end.startSubtask(subtask);
@@ -66,6 +71,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   @Override
   public void addSplitsBack(List<ReadProgress> splits, int subtask) {
     end.resetSubtask(subtask);
+    getWatermarks().resetSubtask(subtask);
     waitingSubtasks.remove(subtask);
     answeredSubtasks.remove(subtask);
     distributedCheckpointId = Long.MAX_VALUE;
@@ -74,6 +80,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   /** Flink delivers each earlier answer before this checkpoint's barrier, or aborts it. */
   @Override
   public ProgressList snapshotState(long checkpointId) {
+    getWatermarks().beginCheckpoint(checkpointId);
     if (isDistributed || answeredSubtasks.size() == context.currentParallelism()) {
       distributedCheckpointId = Math.min(distributedCheckpointId, checkpointId);
       return new ProgressList(List.of());
@@ -83,6 +90,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
 
   @Override
   public void notifyCheckpointComplete(long checkpointId) {
+    getWatermarks().completeCheckpoint(checkpointId);
     isDistributed |= checkpointId >= distributedCheckpointId;
   }
 
@@ -98,8 +106,18 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
   @Override
   public void close() {}
 
+  /** A restored enumerator can be constructed before the job's checkpoint settings are known. */
+  private WatermarkAgreement getWatermarks() {
+    if (watermarks == null) {
+      watermarks =
+          new WatermarkAgreement(
+              context.currentParallelism(), !CheckpointsDisabled.appliesTo(context));
+    }
+    return watermarks;
+  }
+
   /** A subtask that has failed gets the decision at its next start. */
-  private void sendEndEvent(int subtask, EndEvent event) {
+  private void sendEvent(int subtask, SourceEvent event) {
     if (context.registeredReaders().containsKey(subtask)) {
       context.sendEventToSourceReader(subtask, event);
     }

@@ -7,6 +7,7 @@ import io.epochlog.core.id.VnodeRange;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the task thread.
  */
 final class RecordEmitter<T> {
-  private final EpochOutput<T> output;
+  private final Consumer<T> output;
   private final @Nullable UpdateResolver<T> resolver;
   private final int firstVnode;
   private final long[] nextSequences;
@@ -24,7 +25,7 @@ final class RecordEmitter<T> {
   private final Map<Integer, T> heldRecordsByVnode = new HashMap<>();
 
   RecordEmitter(
-      EpochOutput<T> output,
+      Consumer<T> output,
       @Nullable UpdateResolver<T> resolver,
       VnodeRange vnodes,
       List<ReadProgress> restored) {
@@ -58,7 +59,7 @@ final class RecordEmitter<T> {
       }
     }
     nextSequences[vnode - firstVnode] = sequence + 1;
-    output.emitRecord(record);
+    output.accept(record);
   }
 
   void endEpoch() {
@@ -68,11 +69,6 @@ final class RecordEmitter<T> {
           emitHeldRecord(held, null);
         });
     heldRecordsByVnode.clear();
-    output.endEpoch();
-  }
-
-  void markIdle() {
-    output.markIdle();
   }
 
   /** Returns the state for a checkpoint whose last barrier has {@code position}. */
@@ -83,7 +79,7 @@ final class RecordEmitter<T> {
   private void emitHeldRecord(T held, @Nullable T successor) {
     T resolved = requireNonNull(resolver).resolveUpdateBefore(held, successor);
     if (resolved != null) {
-      output.emitRecord(resolved);
+      output.accept(resolved);
     }
   }
 }

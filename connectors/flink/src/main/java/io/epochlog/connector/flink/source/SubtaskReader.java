@@ -11,7 +11,6 @@ import io.epochlog.core.row.RowBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -65,9 +64,10 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
   private @Nullable Step<T> currentStep;
   private @Nullable Barrier lastBarrier;
   private @Nullable RecordEmitter<T> emitter;
-  private boolean hasEnded;
-  private boolean hasProposedEnd;
-  private boolean hasReportedAlignment;
+  private @Nullable SubtaskWatermarks<T> watermarks;
+
+  /** Flink creates an output with its own watermarks for each. */
+  private List<String> restoredSplitIds = List.of();
 
   SubtaskReader(
       SourceReaderContext context,
@@ -84,19 +84,11 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
   @Override
   public void addSplits(List<ReadProgress> splits) {
     restored = List.copyOf(splits);
+    restoredSplitIds = splits.stream().map(ReadProgress::splitId).toList();
   }
 
   @Override
   public void notifyNoMoreSplits() {}
-
-  /** Flink aligns watermarks by pausing the whole subtask, whose splits are not independent. */
-  @Override
-  public void pauseOrResumeSplits(Collection<String> paused, Collection<String> resumed) {
-    if (!paused.isEmpty() && !hasReportedAlignment) {
-      hasReportedAlignment = true;
-      context.sendSourceEventToCoordinator(new EndEvent.AlignmentPause());
-    }
-  }
 
   @Override
   public void start() {
@@ -105,10 +97,9 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   @Override
   public void handleSourceEvents(SourceEvent event) {
-    if (event instanceof EndEvent.IdleRequest) {
-      if (hasProposedEnd) {
-        requireNonNull(emitter).markIdle();
-      }
+    if (event instanceof WatermarkEvent.Grant grant) {
+      requireNonNull(watermarks).handleGrant(grant);
+      availability.complete(null);
     } else if (event instanceof EndEvent endEvent) {
       end.handleEvent(endEvent);
     } else if (event instanceof CheckpointsDisabled) {
@@ -122,12 +113,22 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   @Override
   public InputStatus pollNext(ReaderOutput<T> output) {
+    if (watermarks == null) {
+      for (String splitId : restoredSplitIds) {
+        output.createOutputForSplit(splitId);
+        output.releaseOutputForSplit(splitId);
+      }
+      watermarks = WatermarkHook.installWatermarks(context, output);
+    }
+    if (watermarks.exceedsMaxDrift()) {
+      return InputStatus.NOTHING_AVAILABLE;
+    }
     Step<T> step = currentStep != null ? currentStep : steps.poll();
     if (step != null) {
       currentStep = step.runStep(output) ? null : step;
       return InputStatus.MORE_AVAILABLE;
     }
-    return hasEnded ? InputStatus.END_OF_INPUT : InputStatus.NOTHING_AVAILABLE;
+    return watermarks.canEnd() ? InputStatus.END_OF_INPUT : InputStatus.NOTHING_AVAILABLE;
   }
 
   @Override
@@ -135,7 +136,9 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     if (availability.isDone()) {
       availability = new CompletableFuture<>();
     }
-    if (currentStep != null || !steps.isEmpty() || hasEnded) {
+    if (watermarks == null
+        || (!watermarks.exceedsMaxDrift()
+            && (currentStep != null || !steps.isEmpty() || watermarks.canEnd()))) {
       availability.complete(null);
     }
     return availability;
@@ -183,8 +186,8 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
             verifyRestoredRows(open);
             emitter =
                 new RecordEmitter<>(
-                    new EpochOutput<>(output), resolver, open.getVnodes(), restored);
-            lastBarrier = open.getStart();
+                    record -> emitRecord(record, output), resolver, open.getVnodes(), restored);
+            passBarrier(open.getStart());
             restored = List.of();
             return true;
           });
@@ -196,7 +199,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
           verifyNoWaitForCommit(open);
         }
       }
-      addAction(() -> hasEnded = true);
+      addAction(() -> requireNonNull(watermarks).beginEnding());
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
     } catch (RuntimeException | Error failure) {
@@ -205,6 +208,17 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
             throw failure;
           });
     }
+  }
+
+  private void emitRecord(T record, ReaderOutput<T> output) {
+    requireNonNull(watermarks).beginRecord();
+    output.collect(record);
+  }
+
+  private void passBarrier(Barrier barrier) {
+    requireNonNull(emitter).endEpoch();
+    requireNonNull(watermarks).endEpoch(barrier.getEpoch());
+    lastBarrier = barrier;
   }
 
   private LogReader openReader(List<String> positions) throws InterruptedException {
@@ -238,11 +252,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   /** The event follows the rows that are queued. */
   private void sendEndEvent(EndEvent event) {
-    addAction(
-        () -> {
-          hasProposedEnd = event instanceof EndEvent.Proposal;
-          context.sendSourceEventToCoordinator(event);
-        });
+    addAction(() -> context.sendSourceEventToCoordinator(event));
   }
 
   private void verifyRestoredRows(LogReader open) {
@@ -293,11 +303,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     @Override
     public void handleBarrier(Barrier barrier) {
       if (end.admitBarrier(barrier.getEpoch())) {
-        addAction(
-            () -> {
-              requireNonNull(emitter).endEpoch();
-              lastBarrier = barrier;
-            });
+        addAction(() -> passBarrier(barrier));
       }
     }
   }

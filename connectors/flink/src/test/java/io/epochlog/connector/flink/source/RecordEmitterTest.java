@@ -5,15 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.core.id.VnodeRange;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.flink.api.common.eventtime.Watermark;
-import org.apache.flink.api.connector.source.ReaderOutput;
-import org.apache.flink.api.connector.source.SourceOutput;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A record is a sign and a key. A retraction without a successor gets the sign {@code x}. */
 class RecordEmitterTest {
-  private final RecordingOutput output = new RecordingOutput();
+  private final List<String> records = new ArrayList<>();
 
   @Test
   void checkpointWithinAnUpdateRepeatsBothHalves() {
@@ -28,7 +25,7 @@ class RecordEmitterTest {
     second.addRecord("+b", 1, 0);
     second.addRecord("+a", 0, 4);
 
-    assertThat(output.records).containsExactly("+a", "+b", "-a", "+a");
+    assertThat(records).containsExactly("+a", "+b", "-a", "+a");
   }
 
   @Test
@@ -38,23 +35,12 @@ class RecordEmitterTest {
     emitter.addRecord("-b", 0, 1);
     emitter.endEpoch();
 
-    assertThat(output.records).containsExactly("xa", "xb");
+    assertThat(records).containsExactly("xa", "xb");
     assertThat(emitter.getProgress("").nextSequences()).containsExactly(2L, 0L);
   }
 
-  @Test
-  void secondSplitExistsOnlyWithinAnEpoch() {
-    RecordEmitter<String> emitter = createEmitter(List.of());
-
-    emitter.addRecord("+a", 0, 0);
-    assertThat(output.splitIds).hasSize(2);
-    emitter.endEpoch();
-    assertThat(output.splitIds).hasSize(1);
-  }
-
   private RecordEmitter<String> createEmitter(List<ReadProgress> restored) {
-    return new RecordEmitter<>(
-        new EpochOutput<>(output), new SignResolver(), new VnodeRange(0, 2), restored);
+    return new RecordEmitter<>(records::add, new SignResolver(), new VnodeRange(0, 2), restored);
   }
 
   private static final class SignResolver implements UpdateResolver<String> {
@@ -71,40 +57,5 @@ class RecordEmitterTest {
           ? updateBefore
           : updateBefore.replace('-', 'x');
     }
-  }
-
-  private static final class RecordingOutput implements ReaderOutput<String> {
-    final List<String> records = new ArrayList<>();
-    final List<String> splitIds = new ArrayList<>();
-
-    @Override
-    public void collect(String record) {
-      records.add(record);
-    }
-
-    @Override
-    public void collect(String record, long timestamp) {
-      collect(record);
-    }
-
-    @Override
-    public SourceOutput<String> createOutputForSplit(String splitId) {
-      splitIds.add(splitId);
-      return this;
-    }
-
-    @Override
-    public void releaseOutputForSplit(String splitId) {
-      splitIds.remove(splitId);
-    }
-
-    @Override
-    public void emitWatermark(Watermark watermark) {}
-
-    @Override
-    public void markIdle() {}
-
-    @Override
-    public void markActive() {}
   }
 }

@@ -1,0 +1,87 @@
+package io.epochlog.connector.flink.source;
+
+import io.epochlog.connector.flink.source.WatermarkEvent.Grant;
+import io.epochlog.connector.flink.source.WatermarkEvent.Report;
+import io.epochlog.connector.flink.source.WatermarkEvent.SourceStatus;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * Computes the watermark of a parallel source: the lowest of its active subtasks, or the highest if
+ * all are idle. A downstream operator ignores an idle input, and also a reactivated one until that
+ * has caught up. So an idle subtask stays active and emits this watermark instead of its own.
+ *
+ * <p>Only all subtasks together become idle. Afterwards the watermark waits for a checkpoint, whose
+ * barriers follow every subtask's reactivation. Confined to the coordinator's thread.
+ */
+final class WatermarkAgreement {
+  private static final Report NO_REPORT = new Report(Long.MIN_VALUE, -1, false, false, false);
+  private static final Comparator<Report> BY_WATERMARK =
+      Comparator.comparingLong(Report::watermark).thenComparingLong(Report::epoch);
+
+  private final Report[] reports;
+  private final boolean hasCheckpoints;
+  private final BitSet possiblyIdleSubtasks = new BitSet();
+
+  /** The report with the highest watermark that was granted. */
+  private Report granted = NO_REPORT;
+
+  /** Whether a downstream operator may ignore a subtask. */
+  private boolean isSuspended;
+
+  /** The first checkpoint that began after all subtasks were active again. */
+  private long resumingCheckpointId = Long.MAX_VALUE;
+
+  WatermarkAgreement(int subtaskCount, boolean hasCheckpoints) {
+    this.hasCheckpoints = hasCheckpoints;
+    reports = new Report[subtaskCount];
+    Arrays.fill(reports, NO_REPORT);
+  }
+
+  /** Returns the answer if the subtask waits for one. */
+  Optional<Grant> handleReport(int subtask, Report report) {
+    reports[subtask] = report;
+    if (!report.needsGrant()) {
+      return Optional.empty();
+    }
+    Optional<Report> lowestActive =
+        Arrays.stream(reports).filter(other -> !other.isIdle()).min(BY_WATERMARK);
+    Report limit =
+        lowestActive.orElseGet(() -> Arrays.stream(reports).max(BY_WATERMARK).orElseThrow());
+    if (!isSuspended && limit.watermark() > granted.watermark()) {
+      granted = limit;
+    }
+    boolean isIdle =
+        hasCheckpoints && lowestActive.isEmpty() && limit.watermark() <= granted.watermark();
+    if (isIdle) {
+      isSuspended = true;
+      resumingCheckpointId = Long.MAX_VALUE;
+    }
+    possiblyIdleSubtasks.set(subtask, isIdle || report.isMarkedIdle());
+    SourceStatus activeStatus = isSuspended ? SourceStatus.RESUMING : SourceStatus.ACTIVE;
+    return Optional.of(
+        new Grant(
+            granted.watermark(),
+            granted.epoch(),
+            lowestActive.map(Report::epoch).orElse(Long.MAX_VALUE),
+            isIdle ? SourceStatus.IDLE : activeStatus));
+  }
+
+  /** The downstream operators restart with the subtask, and take it as active. */
+  void resetSubtask(int subtask) {
+    reports[subtask] = NO_REPORT;
+    possiblyIdleSubtasks.clear(subtask);
+  }
+
+  void beginCheckpoint(long checkpointId) {
+    if (isSuspended && possiblyIdleSubtasks.isEmpty()) {
+      resumingCheckpointId = Math.min(resumingCheckpointId, checkpointId);
+    }
+  }
+
+  void completeCheckpoint(long checkpointId) {
+    isSuspended &= checkpointId < resumingCheckpointId;
+  }
+}
