@@ -193,7 +193,11 @@ public final class KafkaCluster implements AutoCloseable {
     settings.put("node.id", "1");
     settings.put("log.dirs", getDataDirectory(1).toString());
     settings.put("controller.quorum.voters", "0@127.0.0.1:" + proxy.getPort());
-    settings.put("listeners", PLAINTEXT + "://" + LocalPorts.findFreeAddress());
+    settings.put(
+        "listeners",
+        Stream.concat(Stream.of(PLAINTEXT), options.listeners().stream())
+            .map(listener -> listener + "://" + LocalPorts.findFreeAddress())
+            .collect(Collectors.joining(",")));
     waitForFormat(1, startFormat(1, settings));
     startBroker(1);
     waitForBroker(1);

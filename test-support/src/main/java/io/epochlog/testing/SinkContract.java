@@ -135,6 +135,11 @@ public abstract class SinkContract {
     assertThat(readIds()).isEqualTo(ids);
   }
 
+  /** Like {@link #assertIds}, while the test itself may hold a transaction open. */
+  protected void assertIdsDuringTransaction(List<Long> ids) throws Exception {
+    assertIds(ids);
+  }
+
   /** Returns {@code driver}, which is closed after the test at the latest. */
   SinkDriver closeAfterTest(SinkDriver driver) {
     drivers.add(driver);
@@ -173,7 +178,7 @@ public abstract class SinkContract {
   @Test
   void keepsNothingAfterCrashBeforeCommit() throws Exception {
     SinkDriver crashed = openDriver(1).addRow(0, 1, "a").writeRows();
-    assertIds(List.of());
+    assertIdsDuringTransaction(List.of());
     crashed.close();
     assertThat(openDriver(1).getCommittedRowCount()).isZero();
     assertIds(List.of());
@@ -275,7 +280,7 @@ public abstract class SinkContract {
     driver.addRow(0, 2, "b").writeRows();
     ProgressUpdate replay = new ProgressUpdate(0, new VnodeProgress(0, new Epoch(2), 1));
     assertFailure(Kind.FENCED, () -> driver.getConnection().commitRows(List.of(replay)));
-    assertIds(List.of(1L));
+    assertIdsDuringTransaction(List.of(1L));
   }
 
   @Test

@@ -1,13 +1,19 @@
 package io.epochlog.connector.kafka.common;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
 import org.apache.kafka.clients.DefaultHostResolver;
@@ -36,6 +42,7 @@ import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.requests.WriteTxnMarkersRequest;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the markers that end a transaction in a partition. Kafka's consumer hides them,
@@ -48,6 +55,7 @@ public final class TransactionMarkers implements AutoCloseable {
   private final Metrics metrics = new Metrics();
   private final NetworkClient client;
   private final int timeoutMillis;
+  private final Map<String, TopicDescription> topicsByName = new HashMap<>();
 
   /** Creates a client that finds the partitions' leaders through {@code admin}. */
   public TransactionMarkers(ClientSettings settings, Admin admin, Duration timeout)
@@ -95,29 +103,75 @@ public final class TransactionMarkers implements AutoCloseable {
   public Optional<TransactionResult> findMarker(
       TopicPartition partition, long producerId, long startOffset, Runnable onFetch)
       throws IOException, ExecutionException, InterruptedException {
+    AtomicReference<@Nullable TransactionResult> result = new AtomicReference<>();
+    scanBatches(
+        partition,
+        startOffset,
+        onFetch,
+        batch -> {
+          if (!batch.isControlBatch() || batch.producerId() != producerId) {
+            return true;
+          }
+          parseMarker(batch).ifPresent(result::set);
+          return false;
+        });
+    return Optional.ofNullable(result.get());
+  }
+
+  /** Returns the result of the transaction that has {@code offset}, if the partition shows it. */
+  public Optional<TransactionResult> findResult(
+      TopicPartition partition, long offset, Runnable onFetch)
+      throws IOException, ExecutionException, InterruptedException {
+    AtomicLong producerId = new AtomicLong(RecordBatch.NO_PRODUCER_ID);
+    scanBatches(
+        partition,
+        offset,
+        onFetch,
+        batch -> {
+          if (batch.baseOffset() <= offset && batch.isTransactional()) {
+            producerId.set(batch.producerId());
+          }
+          return false;
+        });
+    return producerId.get() == RecordBatch.NO_PRODUCER_ID
+        ? Optional.empty()
+        : findMarker(partition, producerId.get(), offset, onFetch);
+  }
+
+  /**
+   * Passes the batches from {@code startOffset} to the high watermark to {@code visitor}, until it
+   * returns false. There are none if the partition no longer has that offset.
+   */
+  public void scanBatches(
+      TopicPartition partition, long startOffset, Runnable onFetch, Predicate<RecordBatch> visitor)
+      throws IOException, ExecutionException, InterruptedException {
     TopicDescription topic = describeTopic(partition);
     for (long offset = startOffset; ; ) {
       onFetch.run();
       FetchResponseData.PartitionData fetched = fetchBatches(topic, partition, offset);
       Errors error = Errors.forCode(fetched.errorCode());
       if (error == Errors.OFFSET_OUT_OF_RANGE) {
-        return Optional.empty();
+        return;
       }
       error.maybeThrow();
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
-        if (batch.isControlBatch() && batch.producerId() == producerId) {
-          // Compaction can leave a marker's batch without its record.
-          return Optional.of(batch.iterator())
-              .filter(records -> records.hasNext())
-              .map(records -> ControlRecordType.parse(records.next().key()))
-              .map(type -> TransactionResult.forId(type == ControlRecordType.COMMIT));
+        if (!visitor.test(batch)) {
+          return;
         }
         offset = batch.nextOffset();
       }
       if (offset >= fetched.highWatermark()) {
-        return Optional.empty();
+        return;
       }
     }
+  }
+
+  /** Returns the result of a control batch, which compaction can leave without its record. */
+  public static Optional<TransactionResult> parseMarker(RecordBatch batch) {
+    return Optional.of(batch.iterator())
+        .filter(records -> records.hasNext())
+        .map(records -> ControlRecordType.parse(records.next().key()))
+        .map(type -> TransactionResult.forId(type == ControlRecordType.COMMIT));
   }
 
   /**
@@ -187,13 +241,10 @@ public final class TransactionMarkers implements AutoCloseable {
 
   private TopicDescription describeTopic(TopicPartition partition)
       throws ExecutionException, InterruptedException {
-    return admin
-        .describeTopics(List.of(partition.topic()))
-        .allTopicNames()
-        .get()
-        .values()
-        .iterator()
-        .next();
+    if (!topicsByName.containsKey(partition.topic())) {
+      topicsByName.putAll(admin.describeTopics(List.of(partition.topic())).allTopicNames().get());
+    }
+    return requireNonNull(topicsByName.get(partition.topic()));
   }
 
   private AbstractResponse sendRequest(

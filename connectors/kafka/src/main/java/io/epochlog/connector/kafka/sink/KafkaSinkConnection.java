@@ -16,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits records and their progress in one Kafka transaction. */
 final class KafkaSinkConnection implements SinkConnection {
+  /** Bounds what a {@link LostCommitCheck} reads of the records of other writers. */
+  private static final long MAX_UNRECORDED_OFFSET_COUNT = 100_000;
+
   private final KafkaSinkOptions options;
   private final SinkClaim claim;
   private final String transactionalId;
@@ -33,6 +35,9 @@ final class KafkaSinkConnection implements SinkConnection {
   private final List<VnodeProgress> progress = new ArrayList<>();
   private final TransactionTimeout transactionTimeout;
   private @Nullable Session session;
+
+  /** The sum of the target's end offsets in the last commit. */
+  private long recordedOffsetSum;
 
   /** Runs while a transaction is open. */
   private final Stopwatch transactionAge = Stopwatch.createUnstarted();
@@ -51,7 +56,7 @@ final class KafkaSinkConnection implements SinkConnection {
     this.options = options;
     this.claim = claim;
     this.transactionTimeout = transactionTimeout;
-    transactionalId = options.transactionalIdPrefix() + UUID.randomUUID();
+    transactionalId = TransactionalId.createId(options.transactionalIdPrefix(), claim);
     clients = new SinkClients(options);
   }
 
@@ -105,6 +110,8 @@ final class KafkaSinkConnection implements SinkConnection {
         Stream.concat(Stream.of(claim.sinkId()), predecessorIds.stream().filter(claim::hasReplaced))
             .flatMap(sinkId -> stored.streamPositions(target.topicId(), sinkId))
             .toList());
+    new LostCommitCheck(topics, clients, record, positions.getCheckedEnds())
+        .checkCommits(stored, target.topicId());
     int partitionCount = progressTopic.fixPartitionCount(stored, target.partitions().size());
     Map<Integer, VnodeProgress> storedProgress =
         stored.getProgress(target.topicId(), claim.sinkId());
@@ -148,10 +155,10 @@ final class KafkaSinkConnection implements SinkConnection {
     clients.runCall(
         () -> {
           checkTarget();
-          if (!requireNonNull(session).progressTopic.hasLastProgress()) {
-            throw new IOException(
-                "progress topic %s does not return the last commit"
-                    .formatted(options.progressTopic()));
+          Session opened = requireNonNull(session);
+          if (!opened.progressTopic.hasLastProgress()
+              || sumEndOffsets(opened) - recordedOffsetSum > MAX_UNRECORDED_OFFSET_COUNT) {
+            commitTransaction();
           }
         });
     return List.copyOf(progress);
@@ -226,11 +233,20 @@ final class KafkaSinkConnection implements SinkConnection {
     opened.progressTopic.writeProgress(
         progress,
         new PositionsRecord(
-            transactionalId, opened.positions.addTransaction(endOffsets), endOffsets.keySet()));
+            transactionalId,
+            opened.positions.addTransaction(endOffsets),
+            endOffsets.keySet(),
+            opened.positions.getEndOffsets()));
     checkTopicIds();
+    opened.progressTopic.checkClaimRecord(opened.topics);
     opened.timedProducer.producer().commitTransaction();
     transactionAge.reset();
+    recordedOffsetSum = sumEndOffsets(opened);
     requireMarkers();
+  }
+
+  private static long sumEndOffsets(Session opened) {
+    return opened.positions.getEndOffsets().values().stream().mapToLong(Long::longValue).sum();
   }
 
   private void checkTarget()

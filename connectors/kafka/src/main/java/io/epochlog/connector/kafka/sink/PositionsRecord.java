@@ -13,14 +13,17 @@ import java.util.Set;
  *
  * @param positionsByPartition the ends of the sink's records, including those of this transaction
  * @param writtenPartitions those in which this transaction has records
+ * @param targetEndOffsets by partition, an offset between these records and the connection's next
  */
 record PositionsRecord(
     String transactionalId,
     Map<Integer, TargetPosition> positionsByPartition,
-    Set<Integer> writtenPartitions) {
+    Set<Integer> writtenPartitions,
+    Map<Integer, Long> targetEndOffsets) {
   static PositionsRecord decodeValue(byte[] value) {
     ByteArrayDataInput input = ByteStreams.newDataInput(value);
-    PositionsRecord record = new PositionsRecord(input.readUTF(), new HashMap<>(), new HashSet<>());
+    PositionsRecord record =
+        new PositionsRecord(input.readUTF(), new HashMap<>(), new HashSet<>(), new HashMap<>());
     for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
       int partition = input.readInt();
       record.positionsByPartition.put(
@@ -28,6 +31,9 @@ record PositionsRecord(
       if (input.readBoolean()) {
         record.writtenPartitions.add(partition);
       }
+    }
+    for (int remainingCount = input.readInt(); remainingCount > 0; remainingCount--) {
+      record.targetEndOffsets.put(input.readInt(), input.readLong());
     }
     return record;
   }
@@ -42,6 +48,12 @@ record PositionsRecord(
           output.writeInt(position.leaderEpoch());
           output.writeLong(position.offset());
           output.writeBoolean(writtenPartitions.contains(partition));
+        });
+    output.writeInt(targetEndOffsets.size());
+    targetEndOffsets.forEach(
+        (partition, offset) -> {
+          output.writeInt(partition);
+          output.writeLong(offset);
         });
     return output.toByteArray();
   }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.sink;
 
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -36,7 +38,7 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
 
   /** The last record of a key. */
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(String key, long offset, byte[] value) {}
+  record Entry(String key, long offset, int leaderEpoch, byte[] value) {}
 
   /**
    * Includes fetched records after {@code endOffset}, because compaction may have removed the ones
@@ -61,7 +63,10 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
       for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofMillis(100))) {
         entriesByKey.remove(record.key());
         if (record.key() != null && record.value() != null) {
-          entriesByKey.put(record.key(), new Entry(record.key(), record.offset(), record.value()));
+          entriesByKey.put(
+              record.key(),
+              new Entry(
+                  record.key(), record.offset(), record.leaderEpoch().orElse(-1), record.value()));
         }
       }
       if (consumer.position(partition) > position) {
@@ -129,6 +134,24 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
    */
   @Nullable Entry findPositionsEntry(Uuid targetId, ClaimRecord claim) {
     return entriesByKey.get(formatPositionsPrefix(targetId) + claim.formatRange());
+  }
+
+  /** Returns the newest {@link PositionsRecord} of each vnode of {@code claim} that has any. */
+  Map<Integer, Entry> findPositionsEntries(Uuid targetId, ClaimRecord claim) {
+    String prefix = formatPositionsPrefix(targetId) + claim.sinkId() + "/";
+    Map<Integer, Entry> entriesByVnode = new HashMap<>();
+    for (Entry entry : streamEntries(prefix).toList()) {
+      List<String> range = Splitter.on('/').splitToList(entry.key.substring(prefix.length()));
+      IntStream.range(Integer.parseInt(range.get(0)), Integer.parseInt(range.get(1)))
+          .filter(claim.vnodes()::contains)
+          .forEach(vnode -> entriesByVnode.put(vnode, entry));
+    }
+    return entriesByVnode;
+  }
+
+  /** Returns the leader epoch of the last record. */
+  int getLeaderEpoch() {
+    return entriesByKey.values().stream().mapToInt(Entry::leaderEpoch).max().orElse(-1);
   }
 
   /** Returns the first partition count that any connection has recorded for the target. */

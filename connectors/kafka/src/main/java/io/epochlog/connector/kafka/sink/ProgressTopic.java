@@ -14,7 +14,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -39,8 +41,12 @@ final class ProgressTopic {
   private final KafkaConsumer<String, byte[]> uncommittedConsumer;
   private final TopicPartition partition;
   private final Uuid targetId;
+  private long claimOffset;
   private long lastOffset;
   private byte[] lastValue = {};
+
+  /** The last leader epoch in which the topic had the claim record. */
+  private int checkedEpoch = -1;
 
   ProgressTopic(
       KafkaSinkOptions options,
@@ -60,9 +66,9 @@ final class ProgressTopic {
   /** Fences the earlier writers of the vnodes, and then reads what they have committed. */
   ProgressRecords claimVnodes(SinkTopics topics, List<SinkId> predecessorIds)
       throws IOException, ExecutionException, InterruptedException, SinkException {
-    long offset = commitRecord(claim.formatKey(), new byte[] {ProgressRecords.CLAIM_VERSION});
+    claimOffset = commitRecord(claim.formatKey(), new byte[] {ProgressRecords.CLAIM_VERSION});
     List<ClaimRecord> claims =
-        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, offset)
+        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, claimOffset)
             .listClaims()
             .stream()
             .filter(other -> !other.equals(claim))
@@ -122,15 +128,39 @@ final class ProgressTopic {
     lastOffset = metadata.get().offset();
   }
 
+  /**
+   * Follows {@link #writeProgress}. If the topic has lost the claim record, a successor may have
+   * started without fencing this connection.
+   */
+  void checkClaimRecord(SinkTopics topics)
+      throws IOException, ExecutionException, InterruptedException {
+    TargetPosition end = topics.fetchProgressEnd();
+    if (end.offset() <= lastOffset) {
+      throw new IOException(
+          "the leader of progress topic %s has changed during a transaction, which is repeated"
+              .formatted(partition.topic()));
+    }
+    if (end.leaderEpoch() != checkedEpoch
+        && !hasRecord(claimOffset, record -> claim.formatKey().equals(record.key()))) {
+      throw new IOException(
+          "progress topic %s has lost the claim of this connection".formatted(partition.topic()));
+    }
+    checkedEpoch = end.leaderEpoch();
+  }
+
   /** Returns whether the topic still has the progress of the last {@link #writeProgress}. */
   boolean hasLastProgress() {
-    if (fetchEndOffset() <= lastOffset) {
+    return hasRecord(lastOffset, record -> Arrays.equals(record.value(), lastValue));
+  }
+
+  private boolean hasRecord(long offset, Predicate<ConsumerRecord<String, byte[]>> condition) {
+    if (fetchEndOffset() <= offset) {
       return false;
     }
-    uncommittedConsumer.seek(partition, lastOffset);
+    uncommittedConsumer.seek(partition, offset);
     return uncommittedConsumer.poll(clients.getTimeout()).records(partition).stream()
         .limit(1)
-        .anyMatch(record -> Arrays.equals(record.value(), lastValue));
+        .anyMatch(condition);
   }
 
   private void writeMissingMarkers(

@@ -55,6 +55,25 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
     return ends;
   }
 
+  /** Returns the progress topic's high watermark and its leader's present epoch. */
+  TargetPosition fetchProgressEnd() throws ExecutionException, InterruptedException {
+    TopicPartition partition = new TopicPartition(options.progressTopic(), 0);
+    var end =
+        admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition).get();
+    return new TargetPosition(end.leaderEpoch().orElse(-1), end.offset());
+  }
+
+  /** Returns the stop for {@code loss}, after which no resending gives each record once. */
+  SinkException createLossError(String loss) {
+    return new SinkException(
+        SinkException.Kind.REJECTED,
+        loss
+            + "; add a sink for a new topic with --from retained, and remove this one; or, to repeat"
+            + " the retained rows in topic %s, add that sink with --allow-replay"
+                .formatted(options.topic()),
+        null);
+  }
+
   boolean isTargetUnwritten() throws ExecutionException, InterruptedException, SinkException {
     return fetchTargetEnds().values().stream().allMatch(end -> end.offset() == 0);
   }

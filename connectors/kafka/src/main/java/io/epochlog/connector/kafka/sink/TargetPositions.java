@@ -98,6 +98,20 @@ final class TargetPositions {
     return committedPositions;
   }
 
+  /** Returns the partitions' ends at the last check. */
+  Map<Integer, TargetPosition> getCheckedEnds() {
+    return checkedEnds;
+  }
+
+  /** Returns by partition an offset between the sink's known records and any that follow. */
+  Map<Integer, Long> getEndOffsets() {
+    Map<Integer, Long> offsets =
+        new HashMap<>(Maps.transformValues(checkedEnds, TargetPosition::offset));
+    committedPositions.forEach(
+        (partition, position) -> offsets.merge(partition, position.offset(), Math::max));
+    return offsets;
+  }
+
   private void checkPositions(Map<Integer, TargetPosition> positions)
       throws IOException, SinkException {
     Map<TopicPartition, OffsetAndMetadata> earlierEpochs = new HashMap<>();
@@ -161,12 +175,8 @@ final class TargetPositions {
   }
 
   private SinkException createLossError(int partition, long startOffset, long endOffset) {
-    return new SinkException(
-        SinkException.Kind.REJECTED,
-        ("partition %d of topic %s has lost committed records between offsets %d and %d; add a sink"
-                + " for a new topic with --from retained, and remove this one; or, to repeat the"
-                + " retained rows in this topic, add that sink with --allow-replay")
-            .formatted(partition, topics.options().topic(), startOffset, endOffset),
-        null);
+    return topics.createLossError(
+        "partition %d of topic %s has lost committed records between offsets %d and %d"
+            .formatted(partition, topics.options().topic(), startOffset, endOffset));
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.sink;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +11,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkException.Kind;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.connector.kafka.RestrictedUser;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
@@ -19,11 +21,11 @@ import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +34,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.common.resource.PatternType;
-import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.assertj.core.api.AbstractStringAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -55,13 +52,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class KafkaSinkFaultTest {
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
-  private static final String SASL_LISTENER = "SASL_PLAINTEXT";
-  private static final String LOGIN_MODULE =
-      "org.apache.kafka.common.security.plain.PlainLoginModule required";
   private static final int MAX_TRANSACTION_MILLIS = 90_000;
 
   @AutoClose private static KafkaCluster cluster;
 
+  private final RestrictedUser user = new RestrictedUser(cluster);
   private final SinkId sinkId = new SinkId(UUID.randomUUID());
   private final List<AutoCloseable> resources = new ArrayList<>();
 
@@ -76,17 +71,8 @@ class KafkaSinkFaultTest {
     cluster =
         KafkaCluster.startNew(
             Path.of(System.getProperty("java.io.tmpdir")),
-            KafkaCluster.Options.createForTests(
-                List.of(SASL_LISTENER),
+            RestrictedUser.createClusterOptions(
                 Map.of(
-                    "sasl.enabled.mechanisms",
-                    "PLAIN",
-                    "listener.name.sasl_plaintext.plain.sasl.jaas.config",
-                    LOGIN_MODULE + " user_sink=\"secret\";",
-                    "authorizer.class.name",
-                    "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
-                    "super.users",
-                    "User:ANONYMOUS",
                     "transaction.abort.timed.out.transaction.cleanup.interval.ms",
                     "100",
                     "transaction.max.timeout.ms",
@@ -112,8 +98,33 @@ class KafkaSinkFaultTest {
     SinkDriver refilledDriver = commitTwoRows(refilled);
     SinkDriver interruptedDriver = commitTwoRows(interrupted).addRow(0, 3, "c").writeRows();
     waitForBatchCount(interrupted.topic, 5);
+    Target shared = createTarget();
+    writeUnrelatedRecords(shared);
+    Target withoutCommitMarker = createTarget();
+    commitTwoRows(withoutCommitMarker).addRow(0, 3, "c").writeRows();
+    waitForBatchCount(withoutCommitMarker.topic, 5);
+    Target withoutProgress = createTarget();
+    Target withoutClaim = createTarget();
+    Target rewritten = createTarget();
+    Map<Target, Long> progressLengths = new HashMap<>();
+    Map<Target, SinkDriver> drivers = new HashMap<>();
+    for (Target target : List.of(withoutProgress, withoutClaim, rewritten)) {
+      SinkDriver first = commitTwoRows(target);
+      try (RandomAccessFile segment = openSegment(target.progress)) {
+        progressLengths.put(target, segment.length());
+      }
+      SinkDriver last = target.equals(withoutClaim) ? openDriver(target.createSink()) : first;
+      last.addRow(0, 3, "c").commitRows();
+      drivers.put(target, last);
+    }
 
     cluster.killBrokers();
+    removeLastBatches(withoutCommitMarker.topic, 2);
+    for (Map.Entry<Target, Long> entry : progressLengths.entrySet()) {
+      try (RandomAccessFile segment = openSegment(entry.getKey().progress)) {
+        segment.setLength(entry.getValue());
+      }
+    }
     removeLastBatches(truncated.topic, 2);
     removeLastBatches(refilled.topic, 2);
     removeLastBatches(interrupted.topic, 1);
@@ -133,6 +144,26 @@ class KafkaSinkFaultTest {
 
     assertThatExceptionOfType(SinkException.class).isThrownBy(interruptedDriver::commitRows);
     assertThat(openDriver(interrupted.createSink()).getCommittedRowCount()).isEqualTo(2);
+
+    assertThat(openDriver(shared.createSink()).getCommittedRowCount()).isEqualTo(2);
+
+    // The abort marker of the open transaction also ends the committed one before it.
+    assertFailure(Kind.REJECTED, () -> openDriver(withoutCommitMarker.createSink()))
+        .contains("has lost the commit marker of the records before offset 3");
+
+    String progressLoss = "has lost the progress of committed records, such as offset 4";
+    assertFailure(Kind.REJECTED, () -> openDriver(withoutProgress.createSink()))
+        .contains(progressLoss);
+    assertFailure(Kind.REJECTED, () -> openDriver(withoutClaim.createSink()))
+        .contains(progressLoss);
+    // That claim could not fence the connection whose claim record is lost.
+    assertFailure(
+            Kind.RETRYABLE, requireNonNull(drivers.get(withoutClaim)).addRow(0, 4, "d")::commitRows)
+        .contains("has lost the claim");
+    assertThat(requireNonNull(drivers.get(rewritten)).getConnection().readClaimedProgress())
+        .map(VnodeProgress::nextSequence)
+        .containsExactly(3L);
+    assertContinuesAfter(rewritten, 1, 2, 3);
   }
 
   /** A marker that a restart has lost looks like one that Kafka has omitted. */
@@ -182,7 +213,7 @@ class KafkaSinkFaultTest {
         .contains("do not show whether it has committed");
     assertFailure(Kind.REJECTED, () -> openDriver(restricted.createSink()))
         .contains("Alter on the cluster");
-    grantOperations(ResourceType.CLUSTER, "kafka-cluster", AclOperation.ALTER);
+    user.grantOperations(ResourceType.CLUSTER, "kafka-cluster", AclOperation.ALTER);
     assertContinuesAfter(restricted, 1, 2);
   }
 
@@ -317,43 +348,13 @@ class KafkaSinkFaultTest {
   private Target createRestrictedTarget(Path directory) throws Exception {
     Target target = createTarget();
     for (KafkaTopic topic : List.of(target.topic, target.progress)) {
-      grantOperations(ResourceType.TOPIC, topic.getName(), AclOperation.READ, AclOperation.WRITE);
+      user.grantOperations(
+          ResourceType.TOPIC, topic.getName(), AclOperation.READ, AclOperation.WRITE);
     }
-    grantOperations(ResourceType.TOPIC, target.progress.getName(), AclOperation.DESCRIBE_CONFIGS);
-    grantOperations(ResourceType.TRANSACTIONAL_ID, "epochlog-", AclOperation.WRITE);
-    Path file =
-        Files.writeString(
-            directory.resolve("client.properties"),
-            """
-            security.protocol=%s
-            sasl.mechanism=PLAIN
-            sasl.jaas.config=%s username="sink" password="secret";
-            """
-                .formatted(SASL_LISTENER, LOGIN_MODULE));
-    return new Target(
-        target.topic,
-        target.progress,
-        target
-            .options
-            .withOption("bootstrap_servers", cluster.getBootstrapServers(SASL_LISTENER))
-            .withOption("properties_file", file.toString()));
-  }
-
-  private static void grantOperations(ResourceType type, String prefix, AclOperation... operations)
-      throws Exception {
-    String servers = cluster.getBootstrapServers(KafkaCluster.PLAINTEXT);
-    try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
-      for (AclOperation operation : operations) {
-        AclBinding binding =
-            new AclBinding(
-                new ResourcePattern(type, prefix, PatternType.PREFIXED),
-                new AccessControlEntry("User:sink", "*", operation, AclPermissionType.ALLOW));
-        admin.createAcls(List.of(binding)).all().get();
-        await()
-            .atMost(Duration.ofMinutes(1))
-            .until(() -> !admin.describeAcls(binding.toFilter()).values().get().isEmpty());
-      }
-    }
+    user.grantOperations(
+        ResourceType.TOPIC, target.progress.getName(), AclOperation.DESCRIBE_CONFIGS);
+    user.grantOperations(ResourceType.TRANSACTIONAL_ID, "epochlog-", AclOperation.WRITE);
+    return new Target(target.topic, target.progress, user.addLogin(target.options, directory));
   }
 
   private SinkDriver createDriver(Sink sink) {
@@ -376,6 +377,23 @@ class KafkaSinkFaultTest {
     driver.addRow(0, 1, "a").commitRows();
     driver.addRow(0, 2, "b").commitRows();
     return driver;
+  }
+
+  /** The records of other vnodes, sinks and producers, and aborted ones, show no loss. */
+  private void writeUnrelatedRecords(Target target) throws Exception {
+    SinkDriver interrupted = commitTwoRows(target).addRow(0, 3, "aborted").writeRows();
+    waitForBatchCount(target.topic, 5);
+    interrupted.close();
+    for (SinkClaim claim :
+        List.of(
+            new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(1, 2)),
+            new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES))) {
+      try (SinkDriver other = new SinkDriver(target.createSink(), SinkContract.SCHEMA, claim)) {
+        other.claimVnodes();
+        other.addRow(claim.vnodes().start(), 4, "other").commitRows();
+      }
+    }
+    target.topic.sendValues(0, List.of("other"));
   }
 
   private void assertContinuesAfter(Target target, int... committedIds) throws Exception {

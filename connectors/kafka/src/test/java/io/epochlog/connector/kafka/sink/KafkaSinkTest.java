@@ -34,6 +34,7 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -76,9 +77,21 @@ class KafkaSinkTest extends SinkContract implements UpdatePairingContract {
             schema);
   }
 
-  /** Decodes with Avro's own reader. The value's schema is the second that the sink registers. */
   @Override
   protected List<List<@Nullable Object>> readRows(Schema schema) throws Exception {
+    return decodeRows(schema, topic.readRecords(0, new ByteArrayDeserializer()));
+  }
+
+  @Override
+  protected void assertIdsDuringTransaction(List<Long> ids) throws Exception {
+    assertThat(decodeRows(SCHEMA, topic.readStableRecords(0, new ByteArrayDeserializer())))
+        .<Object>map(List::getFirst)
+        .isEqualTo(ids);
+  }
+
+  /** Decodes with Avro's own reader. The value's schema is the second that the sink registers. */
+  private List<List<@Nullable Object>> decodeRows(
+      Schema schema, List<ConsumerRecord<byte[], byte[]>> records) throws Exception {
     GenericData data = new GenericData();
     Stream.of(
             new Conversions.DecimalConversion(),
@@ -94,7 +107,7 @@ class KafkaSinkTest extends SinkContract implements UpdatePairingContract {
                     .path("schema")
                     .asString());
     List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (var record : topic.readStableRecords(0, new ByteArrayDeserializer())) {
+    for (var record : records) {
       GenericRecord decoded =
           new GenericDatumReader<GenericRecord>(avroSchema, avroSchema, data)
               .read(

@@ -2,10 +2,12 @@ package io.epochlog.connector.kafka.source;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.connector.kafka.RestrictedUser;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -27,6 +29,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,8 +47,16 @@ class OmittedMarkerTest {
     try (KafkaCluster cluster = startCluster(directory);
         KafkaTopic topic = new KafkaTopic(cluster, 1);
         KafkaTopic letters = new KafkaTopic(cluster, 1)) {
+      RestrictedUser user = new RestrictedUser(cluster);
+      user.grantOperations(ResourceType.TOPIC, "events-", AclOperation.ALL);
+      user.grantOperations(ResourceType.GROUP, "epochlog-", AclOperation.ALL);
+      user.grantOperations(ResourceType.TRANSACTIONAL_ID, "epochlog-", AclOperation.ALL);
       ConnectorOptions options =
-          new SourceSetup(topic).setOption("dead_letter_topic", letters.getName()).resolveOptions();
+          user.addLogin(
+              new SourceSetup(topic)
+                  .setOption("dead_letter_topic", letters.getName())
+                  .resolveOptions(),
+              directory);
       String groupId = KafkaOptions.parse(options).deadLetters().id();
       String transactionalId = groupId + "-" + topic.getName();
       topic.sendValues(0, List.of("first", SourceJob.formatRow(1, 1)));
@@ -58,7 +70,11 @@ class OmittedMarkerTest {
           sendLetter(letters, transactionalId, "first", 0).close(Duration.ZERO);
           runWithoutLeader(cluster, letters, () -> startProducer(letters, transactionalId).close());
           assertThat(findOpenProducer(admin, letters)).isPresent();
-          job.runMonitor();
+          // Without the repair, the publisher's next marker would commit the aborted letter.
+          assertThatThrownBy(job::runMonitor).hasMessageContaining("wait for an open transaction");
+          user.grantOperations(ResourceType.CLUSTER, "kafka-cluster", AclOperation.ALTER);
+          // Broker 1 may get the permission after the broker that has confirmed it.
+          await().atMost(Duration.ofMinutes(1)).pollInSameThread().untilAsserted(job::runMonitor);
 
           topic.sendValues(0, List.of("second", "third", SourceJob.formatRow(2, 2)));
           job.resumeJob().pollRows(1);
@@ -136,8 +152,7 @@ class OmittedMarkerTest {
   private static KafkaCluster startCluster(Path directory) throws Exception {
     return KafkaCluster.startNew(
         directory,
-        KafkaCluster.Options.createForTests(
-            List.of(), Map.of("offsets.topic.num.partitions", "1")));
+        RestrictedUser.createClusterOptions(Map.of("offsets.topic.num.partitions", "1")));
   }
 
   private static Optional<ProducerState> findOpenProducer(Admin admin, KafkaTopic topic)
