@@ -340,7 +340,7 @@ final class FieldEncoder {
       return;
     }
     PostgresType element = targetType.members().getFirst();
-    if (element.receiveFunction().equals("jsonb_recv")) {
+    if (element.isJsonb()) {
       checkJson(values, row);
     }
     byte[] bytes =

@@ -29,7 +29,8 @@ import org.postgresql.core.Oid;
  * @param sqlName the base type for use in SQL, with its modifier
  * @param unmodifiedName the same without a modifier
  * @param delimiter what separates values of this type in an array literal
- * @param members the element type of an array, or the field types of a composite type
+ * @param members the element type of an array, the subtype of a range or multirange, or the field
+ *     types of a composite type
  */
 record PostgresType(
     String receiveFunction,
@@ -45,6 +46,8 @@ record PostgresType(
       Set.of("textrecv", "varcharrecv", "bpcharrecv", "citextrecv");
   private static final String COLUMNS_SQL =
       "SELECT attname, attnum, atttypid, atttypmod FROM pg_attribute WHERE attnum > 0 AND NOT attisdropped AND attrelid = ";
+  private static final String SUBTYPE_SQL =
+      "SELECT ''::name, 0::int2, rngsubtype, -1 FROM pg_range WHERE ";
 
   /** Returns the type of the target of each of {@code columns}. */
   static Map<ColumnMapping, PostgresType> readTargetTypes(
@@ -123,6 +126,9 @@ record PostgresType(
               row.getLong(9),
               row.getInt(3));
       case "record_recv" -> queryTypes(connection, COLUMNS_SQL + "?::int8::oid", row.getLong(10));
+      case "range_recv" -> queryTypes(connection, SUBTYPE_SQL + "rngtypid = ?::int4::oid", row.getInt(6));
+      case "multirange_recv" ->
+          queryTypes(connection, SUBTYPE_SQL + "rngmultitypid = ?::int4::oid", row.getInt(6));
       default -> Map.of();
     };
   }
@@ -186,6 +192,15 @@ record PostgresType(
 
   boolean isArray() {
     return receiveFunction.equals("array_recv");
+  }
+
+  /** Returns whether this is a range or a multirange. */
+  boolean hasBounds() {
+    return receiveFunction.matches("(multi)?range_recv");
+  }
+
+  boolean isJsonb() {
+    return receiveFunction.equals("jsonb_recv");
   }
 
   boolean isText() {

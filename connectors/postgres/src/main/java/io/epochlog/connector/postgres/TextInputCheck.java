@@ -3,7 +3,9 @@ package io.epochlog.connector.postgres;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.core.schema.ColumnType.Kind;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -13,7 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the staged texts of one column that its type would alter without an error. It applies the
- * rule of each scalar type to the elements of arrays and the fields of composite values too.
+ * rule of each scalar type to the elements of arrays, the bounds of ranges and the fields of composite
+ * values too.
  */
 final class TextInputCheck {
   /** Some input functions, such as those of tsvector and hstore, report no data exception. */
@@ -26,6 +29,21 @@ final class TextInputCheck {
   /** Selects a text whose offset is neither that of UTC nor the session's. */
   private static final String OFFSET_CONDITION =
       "value::timestamptz NOT IN (value::timestamp AT TIME ZONE 'UTC', value::timestamp::timestamptz)";
+
+  /** The same for a time of day, which also drops a date. */
+  private static final String TIME_CONDITION =
+      "value::timetz NOT IN ((value::time || '+00')::timetz, value::time::timetz) OR value ~ '[0-9]{4}-[0-9]{2}-[0-9]{2}'";
+
+  /** Every date and time type parses a text to the microsecond. */
+  private static final String NANOSECOND_CONDITION = "value ~ '[.][0-9]{6}0*[1-9]'";
+
+  /** Selects seconds, milliseconds or microseconds below a microsecond, and years below a month. */
+  private static final String INTERVAL_CONDITION =
+      "value ~* '[.]([0-9]{6}0*[1-9][0-9]* *(s|ago|$)|[0-9]{3}0*[1-9][0-9]* *(ms|millis)|0*[1-9][0-9]* *(us|micros)|(?!(0|25|5|75)0* *y)[0-9]+ *y)'";
+
+  /** Captures the bounds of each range, which are quoted like the fields of a composite value. */
+  private static final String BOUNDS_PATTERN =
+      "$$[[(]((?:\"(?:[^\"\\\\]|\\\\.)*\"|\\\\.|[^])\"\\\\])*)[])]$$";
 
   /** A query for the texts of {@code type} that may be altered. */
   private record ScalarQuery(String sql, PostgresType type) {}
@@ -44,7 +62,10 @@ final class TextInputCheck {
     parseSql =
         "SELECT FROM %s WHERE num_nulls(%s::%s) > 1"
             .formatted(textTable, column.getSqlName(), type.unmodifiedName());
-    addQueries("SELECT %s FROM %s".formatted(column.getSqlName(), textTable), type);
+    // FieldEncoder has checked the keys of a JSON array.
+    if (column.source().type().kind() != Kind.JSON || !type.members().getFirst().isJsonb()) {
+      addQueries("SELECT %s FROM %s".formatted(column.getSqlName(), textTable), type);
+    }
   }
 
   /** Throws a rejection if a staged text is invalid, or would be altered. */
@@ -55,7 +76,7 @@ final class TextInputCheck {
       for (ScalarQuery query : scalarQueries) {
         isAltered |=
             Statements.queryRows(
-                    connection, query.sql(), row -> isExactFloat(row.getString(1), query.type()))
+                    connection, query.sql(), row -> isExact(row.getString(1), query.type()))
                 .contains(false);
       }
     } catch (SQLException e) {
@@ -77,6 +98,11 @@ final class TextInputCheck {
     }
     if (type.isArray()) {
       addQueries("SELECT unnest(value::text[])" + source, type.members().getFirst());
+    } else if (type.hasBounds()) {
+      addQueries(
+          "SELECT unnest(ARRAY[(bounds).field_0, (bounds).field_1]) FROM (SELECT ('(' || (regexp_matches(value, %s, 'g'))[1] || ')')::%s%s) ranges (bounds)"
+              .formatted(BOUNDS_PATTERN, createTextRowType(2), source),
+          type.members().getFirst());
     } else if (type.members().isEmpty()) {
       scalarQueries.add(
           new ScalarQuery("SELECT value" + source + " WHERE " + buildCondition(type), type));
@@ -111,7 +137,13 @@ final class TextInputCheck {
           conditions.add("octet_length(value) > 1 AND value::\"char\"::text <> value");
       case "date_recv" -> conditions.add("value::date <> value::timestamp");
       case "timestamp_recv" -> conditions.add(OFFSET_CONDITION);
+      case "time_recv" -> conditions.add(TIME_CONDITION);
+      case "interval_recv" -> conditions.add(INTERVAL_CONDITION);
+      case "jsonb_recv" -> conditions.add("strpos(value, '{') > 0");
       default -> {}
+    }
+    if (type.receiveFunction().matches("(date|time.*)_recv")) {
+      conditions.add(NANOSECOND_CONDITION);
     }
     return String.join(" OR ", conditions);
   }
@@ -122,14 +154,20 @@ final class TextInputCheck {
         .formatted(typeName);
   }
 
+  /** Returns whether {@code type} keeps {@code text}, although its condition has selected it. */
+  private static boolean isExact(String text, PostgresType type) {
+    if (type.isJsonb()) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      return JsonKeys.hasUniqueKeys(bytes, 0, bytes.length);
+    }
+    return type.receiveFunction().matches("float[48]recv") && isExactFloat(text, type);
+  }
+
   /**
-   * Returns whether {@code type} is a float whose value agrees with every digit of {@code text}, as
-   * after {@code printf("%.17g")}, or after a conversion from float32 to float64.
+   * Returns whether the float of {@code type} agrees with every digit of {@code text}, as after
+   * {@code printf("%.17g")}, or after a conversion from float32 to float64.
    */
   private static boolean isExactFloat(String text, PostgresType type) {
-    if (!type.receiveFunction().matches("float[48]recv")) {
-      return false;
-    }
     BigDecimal number = new BigDecimal(text.strip());
     double stored =
         type.receiveFunction().equals("float4recv") ? number.floatValue() : number.doubleValue();

@@ -34,6 +34,8 @@ final class NestedValueTest extends PostgresFixture {
         CREATE DOMAIN price AS numeric(10,2); CREATE DOMAIN document AS jsonb;
         CREATE TYPE item AS (weight numeric(5,1), label text);
         CREATE TYPE basket AS (removed integer, items item[], ratio real);
+        CREATE TYPE price_range AS RANGE (subtype = price);
+        CREATE TYPE note AS (id integer, body jsonb);
         ALTER TYPE basket DROP ATTRIBUTE removed
         """);
   }
@@ -58,6 +60,24 @@ final class NestedValueTest extends PostgresFixture {
           string | "char" | abc | a | a
           string | date | 2026-03-31T23:30:00 | 2026-03-31T00:00:00Z | 2026-03-31
           string | timestamp | 2026-03-31T23:30:00-05:00 | 2026-03-31T23:30:00Z | 2026-03-31 23:30:00
+          json | timestamptz[] | ["2026-03-31T23:59:59.9999999Z"] | ["2026-03-31T23:59:59.999999000Z"] | {"2026-03-31 23:59:59.999999+00"}
+          string | timestamp | 2026-03-31 14:30:00.123456789 | 2026-03-31 14:30:00.123456 | 2026-03-31 14:30:00.123456
+          string | date | 2026-03-31 00:00:00.0000001 | 2026-03-31 00:00:00.0000000 | 2026-03-31
+          string | time | 23:59:59.9999999 | 23:59:59.999999 | 23:59:59.999999
+          string | time | 12:00:00+02 | 12:00:00Z | 12:00:00
+          string | time | 2026-03-31 12:00:00 | 24:00 | 24:00:00
+          string | timetz | 12:00:00.0000001+02 | 12:00:00+02 | 12:00:00+02
+          string | interval | PT0.0000004S | 0.0000001 days | 00:00:00.00864
+          string | interval | 00:00:01.0000004 ago | 1.5 ms 2.0 us | 00:00:00.001502
+          string | interval | 0.0004 milliseconds | P1.25Y | 1 year 3 mons
+          string | interval | 0.5 us | 1.000001 | 00:00:01.000001
+          string | interval | 1.1 years | 1.50 years | 1 year 6 mons
+          string | daterange | [2026-03-31 14:30,2026-04-02) | (2026-03-31,] | [2026-04-01,)
+          string | tsrange | ["2026-03-31 14:30+02",) | empty | empty
+          string | price_range | [1,2.999) | ( 1.01,"2.99"] | (1.01,2.99]
+          string | datemultirange | {[2026-01-01,2026-01-02), [2026-03-31 14:30,)} | {empty, [2026-01-01,2026-01-02)} | {[2026-01-01,2026-01-02)}
+          string | note | (1,"{""a"":1,""a"":2}") | (1,"{""a"":1}") | (1,"{""a"": 1}")
+          string | jsonb[] | {"{\\"a\\":1,\\"a\\":2}"} | {"{}",1} | {"{}",1}
           json | date[] | [200109] | ["2020-01-09"] | {2020-01-09}
           json | integer[] | [[[1]],[2]] | [[1],[2]] | {{1},{2}}
           json | text[] | ["\\ud800"] | ["\\ud83d\\ude00", "{"] | {\uD83D\uDE00,"{"}
