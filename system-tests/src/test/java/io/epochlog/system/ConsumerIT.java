@@ -91,9 +91,11 @@ class ConsumerIT {
 
   @Test
   void deliversEachRowOnceThroughCrashesAndRescales() throws Exception {
-    List<Long> expected = submitJob(60_000, "rows_per_second: 2000");
+    // The input lasts 200 s at this rate, so that every fault occurs while rows are written.
+    List<Long> expected = submitJob(400_000, "rows_per_second: 2000");
     Store store = new Store();
-    for (int round = 0; !cluster.getJob().getState().equals("finished"); round++) {
+    int round = 0;
+    for (; !cluster.getJob().getState().equals("finished"); round++) {
       List<Instance> instances = new ArrayList<>();
       for (int count = 1 + random.nextInt(5); instances.size() < count; ) {
         instances.add(new Instance(store, instances.size(), count));
@@ -106,6 +108,7 @@ class ConsumerIT {
       instances.forEach(instance -> instance.reader.close());
     }
 
+    assertThat(round).as("rounds of faults").isGreaterThan(8);
     assertThat(store.numbersByVnode.values().stream().sorted().toList()).isEqualTo(expected);
     assertThat(Multimaps.asMap(store.numbersByVnode).values())
         .allSatisfy(numbers -> assertThat(numbers).isSorted());
@@ -235,7 +238,7 @@ class ConsumerIT {
       case 4 -> cluster.killAndRestartNode("worker-" + random.nextInt(2));
       case 6 -> cluster.killAndRestartNode("blob-" + random.nextInt(4));
       case 7 -> cluster.runCommand("job", "rescale", JOB_NAME, "--parallelism", "7");
-      case 8 -> cluster.runCommand("job", "update", writeJob("rows_per_second: 9000"));
+      case 8 -> cluster.runCommand("job", "update", writeJob("rows_per_second: 60000"));
       default -> {}
     }
   }

@@ -33,7 +33,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /** Runs jobs with an {@code encryption_key_file}. */
 class EncryptionIT {
   private static final String CARD_NUMBER = "4929107341256683";
-  private static final int ROW_COUNT = 40_000;
+
+  /** Lasts 200 s at the first rate, because a job completes no checkpoint after its input. */
+  private static final int ROW_COUNT = 300_000;
 
   @RegisterExtension
   final TestCluster cluster = new TestCluster(TestCluster.createMinimalLayout(2));
@@ -121,7 +123,7 @@ class EncryptionIT {
 
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> queryValues("SELECT card FROM events").size() >= ROW_COUNT);
+        .until(() -> Long.parseLong(queryValues("SELECT count(*) FROM events").getFirst()) >= ROW_COUNT);
     assertThat(queryValues("SELECT card FROM events").stream().sorted().toList())
         .isEqualTo(cards.stream().sorted().toList());
   }
