@@ -79,6 +79,7 @@ final class SimulatedReader {
   }
 
   void openReader() {
+    long knownEpoch = findHighestStoredEpoch();
     OpenReaderRequest.Builder request =
         OpenReaderRequest.newBuilder()
             .setLogId(id.getLogId())
@@ -92,17 +93,22 @@ final class SimulatedReader {
             context
                 .coordinator()
                 .call(Request.newBuilder().setOpenReader(request).build(), CALL_TIMEOUT),
-            response -> startSession(response.getOpenReader()),
+            response -> startSession(response.getOpenReader(), knownEpoch),
             this::handleFailure);
   }
 
-  private void startSession(OpenReaderResponse opened) {
+  private long findHighestStoredEpoch() {
+    return Arrays.stream(storedEpochs, vnodes.start(), vnodes.end()).max().orElseThrow();
+  }
+
+  /** {@code knownEpoch} is the highest epoch that was stored before the request. */
+  private void startSession(OpenReaderResponse opened, long knownEpoch) {
     // An application reads its positions before it opens a reader, and this class afterwards. So a
     // successor may have stored a later epoch while the response was delayed.
     if (!getSink().getReaders().isOwner(opened.getGeneration(), vnodes)
-        && Arrays.stream(storedEpochs, vnodes.start(), vnodes.end())
-            .anyMatch(epoch -> epoch > opened.getHeadEpoch())) {
-      handleFailure(new RpcException(ErrorCode.FENCED, "a successor has stored later epochs"));
+        && knownEpoch <= opened.getHeadEpoch()
+        && findHighestStoredEpoch() > opened.getHeadEpoch()) {
+      context.loop().close();
       return;
     }
     for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {

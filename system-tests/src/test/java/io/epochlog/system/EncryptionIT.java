@@ -123,7 +123,9 @@ class EncryptionIT {
 
     await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> Long.parseLong(queryValues("SELECT count(*) FROM events").getFirst()) >= ROW_COUNT);
+        .until(
+            () ->
+                Long.parseLong(queryValues("SELECT count(*) FROM events").getFirst()) >= ROW_COUNT);
     assertThat(queryValues("SELECT card FROM events").stream().sorted().toList())
         .isEqualTo(cards.stream().sorted().toList());
   }

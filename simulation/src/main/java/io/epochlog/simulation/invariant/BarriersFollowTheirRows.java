@@ -12,10 +12,12 @@ import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.simulation.model.SavedRows;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.SourceRow;
 import io.epochlog.simulation.model.World;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +34,9 @@ public final class BarriersFollowTheirRows extends Invariant {
   private final Map<String, Long> lastEpochsByLogId = new HashMap<>();
   private final Map<ClaimedVnode, Long> endSequences = new HashMap<>();
 
+  /** The jobs that have gained a column, which is the only change of rows that is simulated. */
+  private final Set<String> changedJobNames = new HashSet<>();
+
   private record ClaimedVnode(String sinkId, long generation, int vnode) {}
 
   /** Creates the invariant, which must be notified after {@code output}. */
@@ -42,6 +47,9 @@ public final class BarriersFollowTheirRows extends Invariant {
 
   @Override
   public void observeAppliedCommand(Command command) {
+    if (command.getUpdateJob().hasAddedColumn()) {
+      changedJobNames.add(command.getUpdateJob().getJobName());
+    }
     if (command.hasCommitCuts()) {
       ExternalCheckpoint checkpoint = command.getCommitCuts().getCheckpoint();
       lastEpochsByLogId.merge(checkpoint.getLogId(), checkpoint.getId().getEpoch(), Math::max);
@@ -141,10 +149,26 @@ public final class BarriersFollowTheirRows extends Invariant {
   /** Returns the last epoch up to {@code epoch} whose rows of {@code vnode} the task may write. */
   private long limitEpoch(SimulatedSink sink, SinkClaim claim, int vnode, long epoch) {
     Long end = endSequences.get(new ClaimedVnode(sink.getId(), claim.generation().value(), vnode));
+    SavedRows saved = sink.getJob().getSavedRows();
+    if (end == null || saved.countRowsThrough(vnode, epoch) <= end) {
+      return epoch;
+    }
     long lastEpoch = epoch;
-    while (end != null && sink.getJob().getSavedRows().countRowsThrough(vnode, lastEpoch) > end) {
+    while (saved.countRowsThrough(vnode, lastEpoch) > end) {
       lastEpoch--;
     }
+    require(
+        saved.countRowsThrough(vnode, lastEpoch) == end,
+        "%s must end vnode %d at sequence %d, which is within an epoch",
+        sink.getName(),
+        vnode,
+        end);
+    require(
+        sink.getReplicas().hasLostCommits() && changedJobNames.contains(sink.getJob().getName()),
+        "%s must end vnode %d at sequence %d, although it has no lost rows from before a change",
+        sink.getName(),
+        vnode,
+        end);
     return lastEpoch;
   }
 

@@ -126,7 +126,8 @@ record PostgresType(
               row.getLong(9),
               row.getInt(3));
       case "record_recv" -> queryTypes(connection, COLUMNS_SQL + "?::int8::oid", row.getLong(10));
-      case "range_recv" -> queryTypes(connection, SUBTYPE_SQL + "rngtypid = ?::int4::oid", row.getInt(6));
+      case "range_recv" ->
+          queryTypes(connection, SUBTYPE_SQL + "rngtypid = ?::int4::oid", row.getInt(6));
       case "multirange_recv" ->
           queryTypes(connection, SUBTYPE_SQL + "rngmultitypid = ?::int4::oid", row.getInt(6));
       default -> Map.of();

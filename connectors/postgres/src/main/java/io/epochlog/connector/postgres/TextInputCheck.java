@@ -15,8 +15,8 @@ import java.util.stream.IntStream;
 
 /**
  * Finds the staged texts of one column that its type would alter without an error. It applies the
- * rule of each scalar type to the elements of arrays, the bounds of ranges and the fields of composite
- * values too.
+ * rule of each scalar type to the elements of arrays, the bounds of ranges and the fields of
+ * composite values too.
  */
 final class TextInputCheck {
   /** Some input functions, such as those of tsvector and hstore, report no data exception. */
