@@ -10,12 +10,14 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.QueryPlan;
+import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,26 @@ public abstract class SqlQueryContract extends SqlGroupingContract {
           SinkException.Kind.REJECTED, () -> commitRows(driver -> driver.addRow(0, "007", "")));
       job.removeSink();
     }
+  }
+
+  @Test
+  void skipsTheVersionOfAFilteredKeyThatNoIndexCanHold() throws Exception {
+    executeSql("CREATE TABLE events (id text PRIMARY KEY, version bigint)");
+    QueryPlan.Builder plan = createPlan("id", "version").setDeletesFilteredKeys(true);
+    plan.getFilterBuilder().setOperator(QueryExpression.Operator.IS_NULL);
+    job.addSink(
+        createUpsertOptions().withOption("version_column", "version").withQuery(plan.build()));
+    String longKey = new BigInteger(32_000, new Random(1)).toString(Character.MAX_RADIX);
+
+    commitRows(
+        driver ->
+            driver
+                .addRow(0, "a", 1)
+                .addChange(DELETE, 0, longKey, 1)
+                .addChange(DELETE, 0, "b", 2));
+    commitRows(driver -> driver.addRow(0, "b", 1));
+
+    assertThat(queryColumn("SELECT id FROM events")).containsExactly("a");
   }
 
   @Test

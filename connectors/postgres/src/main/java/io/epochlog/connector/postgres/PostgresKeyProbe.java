@@ -16,7 +16,8 @@ import java.util.List;
 
 /** Encodes each key, and stages the others, because only the server knows an enum's labels. */
 final class PostgresKeyProbe implements KeyProbe {
-  private static final String DATA_EXCEPTION_CLASS = "22";
+  /** A data exception, or an index entry above the limit of a B-tree. */
+  private static final String UNSTORABLE_STATES = "22...|54000";
 
   private final Connection connection;
   private final CopyChunk chunk;
@@ -33,6 +34,25 @@ final class PostgresKeyProbe implements KeyProbe {
       }
     }
     staging = target.createStagingTable("epochlog_probed_keys", keyColumns);
+    if (!hasOwnCompression(target, keyColumns)) {
+      Statements.executeSql(
+          connection,
+          "CREATE INDEX ON %s (%s)"
+              .formatted(staging.getName(), ColumnMapping.joinNames(keyColumns)));
+    }
+  }
+
+  /** Such a column may fit a key into the target's index that the staging table's would refuse. */
+  private static boolean hasOwnCompression(KeyedTarget target, List<ColumnMapping> keyColumns)
+      throws SQLException {
+    // Older catalogs have no column attcompression.
+    return !Statements.queryRows(
+            target.connection(),
+            "SELECT FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ANY (?) AND to_jsonb(pg_attribute) ->> 'attcompression' <> ''",
+            _ -> true,
+            target.name().toString(),
+            ColumnMapping.listTargetNames(keyColumns).toArray(String[]::new))
+        .isEmpty();
   }
 
   @Override
@@ -83,7 +103,7 @@ final class PostgresKeyProbe implements KeyProbe {
     try {
       staging.stageRows(rows, rowIndexes);
     } catch (SQLException e) {
-      if (!String.valueOf(e.getSQLState()).startsWith(DATA_EXCEPTION_CLASS)) {
+      if (!String.valueOf(e.getSQLState()).matches(UNSTORABLE_STATES)) {
         throw e;
       }
       Statements.executeSql(connection, "ROLLBACK TO " + SqlSession.ROWS_SAVEPOINT);
