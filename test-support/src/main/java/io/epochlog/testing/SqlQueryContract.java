@@ -117,10 +117,7 @@ public abstract class SqlQueryContract extends SqlGroupingContract {
 
     commitRows(
         driver ->
-            driver
-                .addRow(0, "a", 1)
-                .addChange(DELETE, 0, longKey, 1)
-                .addChange(DELETE, 0, "b", 2));
+            driver.addRow(0, "a", 1).addChange(DELETE, 0, longKey, 1).addChange(DELETE, 0, "b", 2));
     commitRows(driver -> driver.addRow(0, "b", 1));
 
     assertThat(queryColumn("SELECT id FROM events")).containsExactly("a");
