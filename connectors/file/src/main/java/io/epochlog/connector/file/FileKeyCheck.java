@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -43,28 +44,34 @@ final class FileKeyCheck {
   private final Source source;
   private final Schema schema;
   private final List<String> files;
+  private final Set<String> acceptedFiles;
   private final List<OutputStream> partitions = new ArrayList<>();
 
   private final SortedMap<Integer, String> errorsByFileIndex = new ConcurrentSkipListMap<>();
 
-  private FileKeyCheck(Source source, Schema schema, List<String> files) {
+  private FileKeyCheck(
+      Source source, Schema schema, List<String> files, Set<String> acceptedFiles) {
     this.source = source;
     this.schema = schema;
     this.files = files;
+    this.acceptedFiles = acceptedFiles;
   }
 
   /**
    * Names two of {@code files}, which are splits of {@code source}, that have a common key, or one
    * that has an error.
+   *
+   * @param acceptedFiles those that may have common keys among themselves
    */
-  static Optional<String> findSharedKey(Source source, Schema schema, List<String> files)
+  static Optional<String> findSharedKey(
+      Source source, Schema schema, List<String> files, Set<String> acceptedFiles)
       throws IOException {
     if (files.size() < 2) {
       return Optional.empty();
     }
     Path directory = Files.createTempDirectory("epochlog-keys-");
     try {
-      FileKeyCheck check = new FileKeyCheck(source, schema, files);
+      FileKeyCheck check = new FileKeyCheck(source, schema, files, acceptedFiles);
       List<Path> paths =
           IntStream.range(0, PARTITION_COUNT)
               .mapToObj(index -> directory.resolve(Integer.toString(index)))
@@ -132,7 +139,9 @@ final class FileKeyCheck {
         UUID digest = new UUID(input.readLong(), input.readLong());
         int fileIndex = input.readInt();
         Integer otherIndex = fileIndexesByDigest.putIfAbsent(digest, fileIndex);
-        if (otherIndex != null && otherIndex != fileIndex) {
+        if (otherIndex != null
+            && otherIndex != fileIndex
+            && !acceptedFiles.containsAll(List.of(files.get(otherIndex), files.get(fileIndex)))) {
           return Optional.of(
               "files %s and %s have rows of the same key; put all rows of a key in one file"
                   .formatted(

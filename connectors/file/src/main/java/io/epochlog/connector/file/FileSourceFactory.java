@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Creates sources of type {@code file}. */
 public final class FileSourceFactory implements SourceFactory {
@@ -92,11 +93,13 @@ public final class FileSourceFactory implements SourceFactory {
   }
 
   private static final class FileSource implements Source {
+    private record KeyScan(Set<String> files, Set<String> acceptedFiles) {}
+
     private final FileOptions options;
     private final Schema schema;
     private final boolean needsFixedSplits;
     private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
-    private Set<String> scannedFiles = Set.of();
+    private KeyScan lastScan = new KeyScan(Set.of(), Set.of());
     private Optional<String> sharedKey = Optional.empty();
 
     FileSource(FileOptions options, Schema schema, boolean needsFixedSplits) {
@@ -117,14 +120,36 @@ public final class FileSourceFactory implements SourceFactory {
 
     @Override
     public void checkInput() throws IOException {
-      Optional<String> conflict = needsFixedSplits ? scanKeys(discoverSplits()) : Optional.empty();
-      if (conflict.isPresent()) {
-        throw new InvalidOptionException("partitioned_by_key", conflict.get());
+      if (needsFixedSplits) {
+        refuseConflict(scanKeys(discoverSplits(), Set.of()));
       }
     }
 
     @Override
     public Optional<String> findSharedKey(List<String> splitIds) throws IOException {
+      return findSharedKey(splitIds, Set.of());
+    }
+
+    /** A sink that checks key order may have started after the rows that earlier files share. */
+    @Override
+    public void checkAddedSplits(List<String> previousIds, List<String> addedIds)
+        throws IOException {
+      if (isPartitionedByKey()) {
+        refuseConflict(
+            findSharedKey(
+                Stream.concat(previousIds.stream(), addedIds.stream()).toList(),
+                needsFixedSplits ? Set.of() : Set.copyOf(previousIds)));
+      }
+    }
+
+    private static void refuseConflict(Optional<String> conflict) {
+      if (conflict.isPresent()) {
+        throw new InvalidOptionException("partitioned_by_key", conflict.get());
+      }
+    }
+
+    private Optional<String> findSharedKey(List<String> splitIds, Set<String> acceptedIds)
+        throws IOException {
       Map<Boolean, List<String>> idsByExistence =
           splitIds.stream()
               .collect(
@@ -136,14 +161,16 @@ public final class FileSourceFactory implements SourceFactory {
             "file %s no longer exists, so its keys cannot be compared with those of the other files; restore it, or set trust_deleted_files: true in the source if no key is in two of the job's files"
                 .formatted(deletedIds.getFirst()));
       }
-      return scanKeys(idsByExistence.getOrDefault(true, List.of()));
+      return scanKeys(idsByExistence.getOrDefault(true, List.of()), acceptedIds);
     }
 
     /** One command may ask several times about the same files. */
-    private synchronized Optional<String> scanKeys(List<String> files) throws IOException {
-      if (!scannedFiles.equals(Set.copyOf(files))) {
-        sharedKey = FileKeyCheck.findSharedKey(this, schema, files);
-        scannedFiles = Set.copyOf(files);
+    private synchronized Optional<String> scanKeys(List<String> files, Set<String> acceptedFiles)
+        throws IOException {
+      KeyScan scan = new KeyScan(Set.copyOf(files), acceptedFiles);
+      if (!lastScan.equals(scan)) {
+        sharedKey = FileKeyCheck.findSharedKey(this, schema, files, acceptedFiles);
+        lastScan = scan;
       }
       return sharedKey;
     }

@@ -281,6 +281,22 @@ final class FileUpdateTest {
   }
 
   @Test
+  void refusesOnlyTheSharedKeysOfAnAddedFile() throws IOException {
+    files
+        .writeFile("a.csv", TEXT)
+        .writeFile("b.csv", TEXT)
+        .writeFile("new.csv", "id,name\n900,x\n")
+        .writeFile("shared.csv", TEXT)
+        .setOption("partitioned_by_key", "true");
+    List<String> previousIds = List.of("a.csv", "b.csv");
+
+    files.createSource().checkAddedSplits(previousIds, List.of("new.csv"));
+    assertThatThrownBy(
+            () -> files.createSource().checkAddedSplits(previousIds, List.of("shared.csv")))
+        .hasMessageContaining("shared.csv have rows of the same key");
+  }
+
+  @Test
   void provesNoKeysOfAFileThatHasAnError() throws IOException {
     files.writeFile("a.csv", TEXT).writeFile("b.csv", "id,name\n8,x\n9x,y\n1,z\n");
 
