@@ -4,10 +4,14 @@
 
 **Cause.** [The raise](debezium-lsn-version-drops-changes.md) makes all overlapping changes equal, and a delete wins a tie between partitions.
 
-**Fix.** A job with `full_before` and several partitions raises nothing, as in 0.4.0. It keeps the original bug, as a known issue.
+A model that read the raise found two more cases, and tests on a broker confirmed them. With two topics, a row that moves between two tables during the snapshot has the same tie. And a partition that was added later did not know the snapshot's version, so a moved key's newer change lost against its raised older one, for as long as the snapshot's time was ahead.
 
-**Rejected.** No integers lie between the snapshot's position and the next change. The lowest version for a first snapshot would make an existing versioned table ignore a reload.
+**First fix.** A job with `full_before` and several partitions raised nothing, and so kept the original bug.
 
-**Cost.** Not measured.
+**Fix.** Every job raises inserts, updates and later snapshot rows. A key leaves a partition only by a delete, so only an overlapping delete is ambiguous, and it stops its partition until `debezium.overlapping_deletes` is set. A partition increase gives all partitions a minimum above every saved snapshot version. It does not cover snapshot events that are unread at the increase.
 
-**Test.** `ConnectRecordTest.keepsTheOrderOfOverlappingChangesWhoseKeyMayBeInSeveralPartitions`.
+**Rejected.** No integers lie between the snapshot's position and the next change. The lowest version for a first snapshot would make an existing versioned table ignore a reload. Giving inserts one more than deletes fails for a key that moves twice.
+
+**Cost.** The stop also affects a delete whose key is not inserted again, because the source keeps no keys.
+
+**Test.** `ConnectRecordTest.stopsAtAnOverlappingDeleteWhoseKeyMayBeInSeveralPartitions`, `OrderBarrierTest.ordersAMovedKeyAfterItsRaisedVersion`, `stopsAtADeleteThatOverlapsASnapshotInOneOfTwoTopics`.

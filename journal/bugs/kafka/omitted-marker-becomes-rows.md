@@ -8,7 +8,16 @@
 
 The evidence can lie in a later response. An omission needs a time without a leader, so the records of an ended leader epoch wait while the fetches run ahead to their marker. Others are passed at once, and their open transactions are saved in the offset, so that an omission of another cause still stops, late.
 
-**What remains.** Producers of the older protocol keep their epoch, and leave no evidence: `BatchDecoderTest.expectedFailureBrokerHasLostAnAbortMarker`.
+**An empty successor.** An independent model tester of that fix let the broker refuse the next transaction's record, so only its abort marker followed, and 100 committed records were skipped. A marker now also shows an omission if its producer epoch exceeds the records' by two or more, and a later leader has written it. Kafka 4.0.0 gives a fenced transaction's own marker that epoch (KAFKA-19367), so there a fencing together with a change of leader is a false stop, which `aborted_transactions` ends.
+
+**What remains.** A producer of the older protocol keeps its epoch and continues its sequence numbers across transactions. So these two histories leave the same batches, and need different results:
+
+| History | Right result |
+|---|---|
+| It writes A and aborts while the partition has no leader. It then writes B and commits. | B |
+| It writes A, waits for the new leader, writes B and commits. | A and B |
+
+The transaction coordinator describes only a producer's last transaction, so a job with a backlog cannot ask it. A stop at every transaction that spans a change of leader would stop such jobs at each rolling restart of Kafka, with a question that the producer's owner can rarely answer. Expected failure: `BatchDecoderTest.expectedFailureBrokerHasLostAnAbortMarker`.
 
 **Rejected.** Looking ahead for every transaction would double the traffic of a job at full speed.
 

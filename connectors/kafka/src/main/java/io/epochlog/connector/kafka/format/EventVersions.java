@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.format;
 
+import io.epochlog.core.row.Operation;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
@@ -26,9 +28,11 @@ final class EventVersions {
 
   private final List<VersionColumn> columns;
   private final boolean allowsOtherKey;
+  private final boolean appliesOverlappingDeletes;
 
   EventVersions(Schema schema, RecordFormat format) {
     allowsOtherKey = format.allowsOtherKey();
+    appliesOverlappingDeletes = format.getDebezium().appliesOverlappingDeletes();
     columns =
         Arrays.stream(format.getMapping().findColumns(schema, RecordFormat.EVENT_ROOT))
             .filter(index -> isVersion(schema, format, schema.getColumn(index)))
@@ -54,17 +58,20 @@ final class EventVersions {
       ColumnVector values = output.getColumn(column.index());
       for (int row = firstRow; row < output.getRowCount() && !values.isNull(row); row++) {
         long version = values.getLong(row);
-        if (operation.equals("r")) {
-          snapshot.addSnapshotVersion(column.index(), version);
-          continue;
-        }
         // The insert may be in another partition, and the delete would win a tie of the job's key.
         if (column.isLsn() && snapshot.adjustsVersions() && precedesInsert(record, operation)) {
           version--;
         }
+        if (output.getOperation(row) == Operation.DELETE
+            && !appliesOverlappingDeletes
+            && snapshot.mayTieAfterRaise(column.index(), version)) {
+          throw new InputException(
+              "the delete was made during a snapshot, and would win against an insert of its key that was made then in another partition or topic; set %s: true, and once the job has caught up, update any row in the source that was deleted and inserted again during the snapshot"
+                  .formatted(DebeziumOptions.OVERLAPPING_DELETES));
+        }
         // A transaction that commits after the snapshot may have made its changes before it. Of
         // equal versions in one partition, the later row wins.
-        values.getLongVector(0)[row] = snapshot.resolveStreamedVersion(column.index(), version);
+        values.getLongVector(0)[row] = snapshot.resolveVersion(column.index(), version, operation.equals("r"));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.format;
 
+import java.util.Collections;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -14,7 +15,7 @@ public final class SnapshotVersions {
   private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
   private boolean hasLowerSavedVersion;
   private boolean adjustsVersions;
-  private boolean raisesVersions;
+  private boolean mayShareKeys;
 
   /** Adds what {@link #writeVersions} has written. */
   public void readVersions(CodedInputStream input) throws IOException {
@@ -52,21 +53,39 @@ public final class SnapshotVersions {
    */
   public void configureAdjustment(boolean hasVersionedSink, boolean mayShareKeys) {
     adjustsVersions = hasVersionedSink;
-    raisesVersions = hasVersionedSink && !mayShareKeys;
+    this.mayShareKeys = mayShareKeys;
   }
 
   boolean adjustsVersions() {
     return adjustsVersions;
   }
 
-  void addSnapshotVersion(int column, long version) {
+  /** Returns by column index the lowest version that a later change gets. */
+  public Map<Integer, Long> getVersions() {
+    return Collections.unmodifiableMap(versionsByColumn);
+  }
+
+  /** Makes later changes get at least {@code version} in {@code column}. */
+  public void addSnapshotVersion(int column, long version) {
     versionsByColumn.merge(column, version, Math::max);
   }
 
-  /** Returns the value to save for a streamed change that has {@code version}. */
-  long resolveStreamedVersion(int column, long version) {
-    long raisedVersion = Math.max(version, versionsByColumn.getOrDefault(column, version));
-    hasLowerSavedVersion |= !raisesVersions && raisedVersion != version;
-    return raisesVersions ? raisedVersion : version;
+  /** Returns whether a raise of {@code version} could tie with a change in another partition. */
+  boolean mayTieAfterRaise(int column, long version) {
+    return adjustsVersions && mayShareKeys && raiseVersion(column, version) != version;
+  }
+
+  /** Returns the value to save for an event that has {@code version}. */
+  long resolveVersion(int column, long version, boolean isSnapshot) {
+    long raisedVersion = raiseVersion(column, version);
+    hasLowerSavedVersion |= !adjustsVersions && !isSnapshot && raisedVersion != version;
+    if (isSnapshot) {
+      addSnapshotVersion(column, version);
+    }
+    return adjustsVersions ? raisedVersion : version;
+  }
+
+  private long raiseVersion(int column, long version) {
+    return Math.max(version, versionsByColumn.getOrDefault(column, version));
   }
 }

@@ -1,5 +1,10 @@
 package io.epochlog.connector.kafka.source;
 
+import com.google.common.math.LongMath;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -54,6 +59,7 @@ final class PartitionIncrease {
             options.state().getPositions(current.splits(), partitionCount),
             PartitionPosition::offset));
     storeLargeColumns(unread.getLargeColumns());
+    storeMinVersions();
     boolean hasStopped = !hasReadNewPartition();
     boolean mayHideMove = mayHideMove();
     boolean keepsSourceCheck =
@@ -167,6 +173,22 @@ final class PartitionIncrease {
   private boolean wasBehind() {
     return current.splits().stream()
         .anyMatch(split -> new PartitionHistory(split.offset()).isBehind());
+  }
+
+  private void storeMinVersions() {
+    Map<Integer, Long> versionsByColumn = new TreeMap<>(stored.state().minVersions());
+    for (Split split : current.splits()) {
+      new PartitionHistory(split.offset())
+          .getFields()
+          .getSnapshotVersions()
+          .getVersions()
+          .forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
+    }
+    List<Number> numbers = new ArrayList<>();
+    versionsByColumn.forEach(
+        (column, version) ->
+            Collections.addAll(numbers, column, LongMath.saturatedAdd(version, 1)));
+    updated = updated.withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers));
   }
 
   private void storeLargeColumns(BitSet columns) {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.format.SnapshotVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -111,13 +112,13 @@ final class PartitionReader {
       history.getFields().getLargeColumns().set((int) column);
     }
     history.getFields().setLaterEvents(laterEvents);
-    history
-        .getFields()
-        .getSnapshotVersions()
-        .configureAdjustment(
-            guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
-            options.format().allowsOtherKey()
-                && (options.getPartitionCount() > 1 || options.topicCount() > 1));
+    SnapshotVersions versions = history.getFields().getSnapshotVersions();
+    options.state().minVersions().forEach(versions::addSnapshotVersion);
+    versions.configureAdjustment(
+        guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
+        (options.format().allowsOtherKey() && options.getPartitionCount() > 1)
+            || (options.topicCount() > 1
+                && !guard.hasTopicInKey()));
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();

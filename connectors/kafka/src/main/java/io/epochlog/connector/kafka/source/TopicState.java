@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  *     earlier has not finished; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
+ * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} had at
+ *     the last partition increase, so that a moved key follows its raised versions
  * @param uncomparedEndOffsets the offsets at the last update that ended the source's check of key
  *     order or added an order barrier, or empty. Sinks may not compare later rows with earlier
  *     ones.
@@ -42,6 +44,7 @@ public record TopicState(
     List<Long> barrierOffsets,
     List<Long> stageEndOffsets,
     List<Long> largeColumns,
+    Map<Integer, Long> minVersions,
     List<Long> uncomparedEndOffsets,
     int placementGeneration,
     TopicBaseline baseline,
@@ -53,6 +56,7 @@ public record TopicState(
   static final String HISTORY_END_OFFSETS = "history_end_offsets";
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
   static final String LARGE_COLUMNS = "stage.large_columns";
+  static final String MIN_VERSIONS = "stage.min_versions";
   static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
 
@@ -66,6 +70,7 @@ public record TopicState(
                   START_EPOCHS,
                   HISTORY_END_OFFSETS,
                   LARGE_COLUMNS,
+                  MIN_VERSIONS,
                   UNCOMPARED_END_OFFSETS,
                   PLACEMENT_GENERATION,
                   KafkaOptions.KEY_ORDER_CHECK,
@@ -84,6 +89,7 @@ public record TopicState(
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
+        parseMinVersions(options),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
@@ -160,6 +166,16 @@ public record TopicState(
     } catch (NumberFormatException _) {
       throw new InvalidOptionException(key, "remove this key; the submission sets it");
     }
+  }
+
+  /** The option lists each column index before its version. */
+  private static Map<Integer, Long> parseMinVersions(ConnectorOptions options) {
+    List<Long> numbers = parseResolvedNumbers(options, MIN_VERSIONS);
+    Map<Integer, Long> versionsByColumn = new HashMap<>();
+    for (int index = 1; index < numbers.size(); index += 2) {
+      versionsByColumn.put(numbers.get(index - 1).intValue(), numbers.get(index));
+    }
+    return versionsByColumn;
   }
 
   private static List<Long> parseOffsets(ConnectorOptions options, String key) {

@@ -404,6 +404,9 @@ class ConnectRecordTest {
         .isEqualTo("UPDATE_AFTER 1|" + expectedVersion);
     assertThat(fixture.decodeText(null, event.formatted("d", 40)))
         .isEqualTo("DELETE 1|" + expectedVersion);
+    assertThat(fixture.decodeText(null, event.formatted("r", 45)))
+        .as("a later snapshot, whose clock is behind")
+        .isEqualTo("INSERT 1|" + (hasVersions ? 50 : 45));
     assertThat(fixture.decodeText(null, event.formatted("c", 60))).isEqualTo("INSERT 1|60");
     assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
   }
@@ -422,28 +425,35 @@ class ConnectRecordTest {
         .isEqualTo("DELETE 1|49");
   }
 
+  /** A raised delete would win against the key's later insert in another partition. */
   @Test
-  void keepsTheOrderOfOverlappingChangesWhoseKeyMayBeInSeveralPartitions() {
-    DecoderFixture fixture = createSnapshotFixtureWithOtherKey();
+  void stopsAtAnOverlappingDeleteWhoseKeyMayBeInSeveralPartitions() {
+    DecoderFixture fixture = readSnapshotWithOtherKey(/* appliesDeletes= */ false);
+    String event = "{'op':'%s','before':{'id':1},'after':{'id':%d},'source':{'lsn':%d}}";
 
-    assertThat(fixture.decodeText(null, "{'op':'d','before':{'id':2},'source':{'lsn':40}}"))
-        .isEqualTo("DELETE 2|40");
-    assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':2},'source':{'lsn':41}}"))
-        .isEqualTo("INSERT 2|41");
+    assertThat(fixture.decodeText(null, event.formatted("u", 1, 40)))
+        .isEqualTo("UPDATE_AFTER 1|50");
+    assertThat(fixture.decodeText(null, event.formatted("u", 2, 41)))
+        .contains("debezium.overlapping_deletes");
+    String error = fixture.decodeText(null, event.formatted("d", 1, 42));
+    assertThat(error).contains("debezium.overlapping_deletes");
+    assertThat(DebeziumOptions.isRequestedBy(error)).isTrue();
+    assertThat(fixture.decodeText(null, event.formatted("d", 1, 50))).isEqualTo("DELETE 1|50");
   }
 
   @Test
-  void appliesAnOverlappingChangeOfASnapshotRowWhoseKeyMayBeInSeveralPartitions() {
-    String row =
-        createSnapshotFixtureWithOtherKey()
-            .decodeText(null, "{'op':'d','before':{'id':1},'source':{'lsn':40}}");
-
-    ExpectedFailure.assertFailsWith("DELETE 1|40", () -> assertThat(row).isEqualTo("DELETE 1|50"));
+  void appliesAnOverlappingDeleteOfASnapshotRowOnRequest() {
+    assertThat(
+            readSnapshotWithOtherKey(/* appliesDeletes= */ true)
+                .decodeText(null, "{'op':'d','before':{'id':1},'source':{'lsn':40}}"))
+        .isEqualTo("DELETE 1|50");
   }
 
-  private static DecoderFixture createSnapshotFixtureWithOtherKey() {
+  private static DecoderFixture readSnapshotWithOtherKey(boolean appliesDeletes) {
     DecoderFixture fixture =
-        createEventFixture("lsn int64 $event.source.lsn").setOption("debezium.full_before", "true");
+        createEventFixture("lsn int64 $event.source.lsn")
+            .setOption("debezium.full_before", "true")
+            .setOption("debezium.overlapping_deletes", Boolean.toString(appliesDeletes));
     fixture
         .getSnapshotVersions()
         .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);

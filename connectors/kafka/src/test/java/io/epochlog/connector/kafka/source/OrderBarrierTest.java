@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.testing.SourceDriver;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
@@ -294,6 +295,52 @@ class OrderBarrierTest {
               assertThatCode(() -> job.createSource().checkUpdatedInput(previous))
                   .doesNotThrowAnyException());
     }
+  }
+
+  /** The snapshot's version is ahead, as with the time of a connector whose clock is. */
+  @Test
+  void ordersAMovedKeyAfterItsRaisedVersion() throws Exception {
+    topic.sendValues(0, List.of(formatEvent("r", 9, 50), formatEvent("c", 1, 40)));
+    try (SourceJob job = submitVersionedJob()) {
+      assertThat(job.resumeJob().pollRows(2).getLongs(1)).containsExactly(50L, 50L);
+      topic.addPartitions(3);
+      job.updateJob(setup.setOption("partitions", "3"));
+      topic.sendValues(2, List.of(formatEvent("u", 1, 41)));
+
+      assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(51L);
+    }
+  }
+
+  /** The raised delete would win against the insert that moves its row to the other topic. */
+  @Test
+  void stopsAtADeleteThatOverlapsASnapshotInOneOfTwoTopics() throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
+      setup.setOption("topic", topic.getName(), other.getName());
+      topic.sendValues(0, List.of(formatEvent("r", 1, 50), formatEvent("d", 1, 40)));
+      try (SourceJob job = submitVersionedJob()) {
+        SourceDriver driver = job.resumeJob();
+        driver.pollUntil(
+            "the delete or an error",
+            2,
+            () -> driver.getRows().getRowCount() == 2 || !driver.getReader().getErrors().isEmpty());
+
+        assertThat(driver.getLongs(1)).containsExactly(50L);
+        assertThat(driver.pollUntilError().message()).contains("debezium.overlapping_deletes");
+        job.updateJob(setup.setOption("debezium.overlapping_deletes", "true"));
+        assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(50L);
+      }
+    }
+  }
+
+  private SourceJob submitVersionedJob() throws Exception {
+    setup.setOption("envelope", "debezium").setOption("fields.v", "$event.source.lsn");
+    return new SourceJob(setup.resolveOptions(), InputRequirement.HIGHEST_VERSION_PER_KEY);
+  }
+
+  private static String formatEvent(String operation, long id, long lsn) {
+    return "{'op':'%s','%s':{'id':%d},'source':{'lsn':%d}}"
+        .formatted(operation, operation.equals("d") ? "before" : "after", id, lsn)
+        .replace('\'', '"');
   }
 
   /** A job with an end does not read the high watermarks after its fetches. */

@@ -15,7 +15,7 @@ class PartitionHistoryTest {
     ByteString position = new PartitionPosition(9, 0).encode();
     PartitionHistory history = new PartitionHistory(position);
     history.setOpenTransactions(
-        List.of(new OpenTransaction(7, 1, 3, -1), new OpenTransaction(8, 2, 4, 6)));
+        List.of(new OpenTransaction(7, 1, 0, 3, -1), new OpenTransaction(8, 2, 5, 4, 6)));
     // A lower version is saved, and column 1 has the snapshot version 50.
     history
         .getFields()

@@ -57,7 +57,10 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
           openByProducer.clear();
         }
         if (batch.isControlBatch()) {
-          openByProducer.remove(batch.producerId());
+          OpenTransaction ended = openByProducer.remove(batch.producerId());
+          if (ended != null && endsLaterTransaction(batch, ended)) {
+            addUnmarked(ended, batch, unmarked);
+          }
         } else if (batch.isTransactional() && batch.countOrNull() > 0) {
           addBatch(batch, openByProducer, unmarked);
         }
@@ -97,20 +100,44 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
     if (open != null && open.producerEpoch() == batch.producerEpoch()) {
       return;
     }
-    if (open != null
-        && unmarked.stream()
-            .noneMatch(
-                known ->
-                    known.producerId() == open.producerId()
-                        && known.nextEpochOffset() == batch.baseOffset())) {
-      batch.ensureValid();
-      unmarked.add(
-          new OpenTransaction(
-              open.producerId(), open.producerEpoch(), open.firstOffset(), batch.baseOffset()));
+    if (open != null) {
+      addUnmarked(open, batch, unmarked);
     }
     openByProducer.put(
         batch.producerId(),
-        new OpenTransaction(batch.producerId(), batch.producerEpoch(), batch.baseOffset(), -1));
+        new OpenTransaction(
+            batch.producerId(),
+            batch.producerEpoch(),
+            batch.partitionLeaderEpoch(),
+            batch.baseOffset(),
+            -1));
+  }
+
+  /**
+   * A transaction's own marker has at most its next epoch. Kafka 4.0.0 adds another one when it
+   * fences the producer (KAFKA-19367), so only a marker of a later leader counts.
+   */
+  private static boolean endsLaterTransaction(RecordBatch marker, OpenTransaction open) {
+    return marker.producerEpoch() > open.producerEpoch() + 1
+        && marker.partitionLeaderEpoch() > open.leaderEpoch();
+  }
+
+  private static void addUnmarked(
+      OpenTransaction open, RecordBatch nextBatch, List<OpenTransaction> unmarked) {
+    if (unmarked.stream()
+        .noneMatch(
+            known ->
+                known.producerId() == open.producerId()
+                    && known.nextEpochOffset() == nextBatch.baseOffset())) {
+      nextBatch.ensureValid();
+      unmarked.add(
+          new OpenTransaction(
+              open.producerId(),
+              open.producerEpoch(),
+              open.leaderEpoch(),
+              open.firstOffset(),
+              nextBatch.baseOffset()));
+    }
   }
 
   /**

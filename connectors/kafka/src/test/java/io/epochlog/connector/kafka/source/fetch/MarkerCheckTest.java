@@ -34,6 +34,7 @@ class MarkerCheckTest {
   private final List<MemoryRecords> batches = new ArrayList<>();
   private final List<AbortedTransaction> aborted = new ArrayList<>();
   private final List<Long> readOffsets = new ArrayList<>();
+  private int leaderEpoch;
   private ChunkQueue queue;
   private PartitionCursor cursor;
 
@@ -69,7 +70,7 @@ class MarkerCheckTest {
 
     assertThat(readOffsets).hasSize(9);
     assertThat(queue.getOpenTransactions(batches.size()))
-        .containsExactly(new OpenTransaction(PRODUCER_ID + 1, 0, 1, -1));
+        .containsExactly(new OpenTransaction(PRODUCER_ID + 1, 0, 0, 1, -1));
   }
 
   @Test
@@ -99,6 +100,35 @@ class MarkerCheckTest {
     stateOutcome("committed_transactions", "events:0:0-0/7");
     assertThat(fetchRecords(3)).isNull();
     assertThat(readOffsets).containsExactly(0L);
+  }
+
+  /** The broker has refused the records of the next transaction. */
+  @Test
+  void stopsBeforeRecordsThatTheMarkerOfAnEmptyTransactionEnds() {
+    addRecord(PRODUCER_ID, 1);
+    leaderEpoch++;
+    addMarker(3, ControlRecordType.ABORT);
+    aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+
+    assertThat(fetchRecords(2)).contains("omitted the marker", "\"events:0:0-0/7\"");
+
+    stateOutcome("committed_transactions", "events:0:0-0/7");
+    assertThat(fetchRecords(2)).isNull();
+    assertThat(readOffsets).containsExactly(0L);
+  }
+
+  /** Kafka 4.0.0 raises the epoch twice when it fences a producer (KAFKA-19367). */
+  @Test
+  void passesTheMarkerOfAFencingAndOneOfTheNextLeader() {
+    addRecord(PRODUCER_ID, 1);
+    addMarker(3, ControlRecordType.ABORT);
+    aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+    addRecord(PRODUCER_ID, 4);
+    leaderEpoch++;
+    addMarker(5, ControlRecordType.COMMIT);
+
+    assertThat(fetchRecords(4)).isNull();
+    assertThat(readOffsets).containsExactly(2L);
   }
 
   @Test
@@ -169,14 +199,14 @@ class MarkerCheckTest {
             producerId,
             (short) epoch,
             0,
-            0,
+            leaderEpoch,
             new SimpleRecord(new byte[1])));
   }
 
   private void addMarker(int epoch, ControlRecordType type) {
     batches.add(
         MemoryRecords.withEndTransactionMarker(
-            batches.size(), 0, 0, PRODUCER_ID, (short) epoch, new EndTransactionMarker(type, 0)));
+            batches.size(), 0, leaderEpoch, PRODUCER_ID, (short) epoch, new EndTransactionMarker(type, 0)));
   }
 
   private PartitionData createResponse(int endOffset) {
