@@ -67,6 +67,7 @@ record DebeziumOptions(
 
   /** Returns whether {@code error} asks for a statement about the connector. */
   static boolean isRequestedBy(String error) {
-    return Stream.of(HEX_BYTES, REAL_NULLS, FULL_BEFORE, OVERLAPPING_DELETES, ABSENT_COLUMNS).anyMatch(error::contains);
+    return Stream.of(HEX_BYTES, REAL_NULLS, FULL_BEFORE, OVERLAPPING_DELETES, ABSENT_COLUMNS)
+        .anyMatch(error::contains);
   }
 }

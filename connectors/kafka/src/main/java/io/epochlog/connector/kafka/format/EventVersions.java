@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.format;
 
-import io.epochlog.core.row.Operation;
-import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.FieldPath;
+import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
@@ -71,7 +71,8 @@ final class EventVersions {
         }
         // A transaction that commits after the snapshot may have made its changes before it. Of
         // equal versions in one partition, the later row wins.
-        values.getLongVector(0)[row] = snapshot.resolveVersion(column.index(), version, operation.equals("r"));
+        values.getLongVector(0)[row] =
+            snapshot.resolveVersion(column.index(), version, operation.equals("r"));
       }
     }
   }

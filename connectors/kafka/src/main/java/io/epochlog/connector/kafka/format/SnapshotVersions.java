@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.format;
 
-import java.util.Collections;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 

@@ -66,7 +66,11 @@ public final class PartitionHistory {
       for (int count = input.isAtEnd() ? 0 : input.readInt32(); count > 0; count--) {
         openTransactions.add(
             new OpenTransaction(
-                input.readInt64(), input.readInt32(), input.readInt32(), input.readInt64(), input.readSInt64()));
+                input.readInt64(),
+                input.readInt32(),
+                input.readInt32(),
+                input.readInt64(),
+                input.readSInt64()));
       }
       if (!input.isAtEnd()) {
         fields.getSnapshotVersions().readVersions(input);
@@ -111,7 +115,12 @@ public final class PartitionHistory {
       if (hasExtension) {
         output.writeInt32NoTag(openTransactions.size());
         for (OpenTransaction open : openTransactions) {
-          writeIntegers(output, open.producerId(), open.producerEpoch(), open.leaderEpoch(), open.firstOffset());
+          writeIntegers(
+              output,
+              open.producerId(),
+              open.producerEpoch(),
+              open.leaderEpoch(),
+              open.firstOffset());
           output.writeSInt64NoTag(open.nextEpochOffset());
         }
         versions.writeVersions(output);

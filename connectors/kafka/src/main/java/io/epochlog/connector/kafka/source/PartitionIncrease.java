@@ -1,11 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
-import com.google.common.math.LongMath;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
@@ -16,9 +12,13 @@ import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.format.SnapshotVersions;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.RecordFormat;
+import io.epochlog.connector.kafka.format.SnapshotVersions;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
@@ -117,8 +117,7 @@ final class PartitionReader {
     versions.configureAdjustment(
         guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
         (options.format().allowsOtherKey() && options.getPartitionCount() > 1)
-            || (options.topicCount() > 1
-                && !guard.hasTopicInKey()));
+            || (options.topicCount() > 1 && !guard.hasTopicInKey()));
     handler.setFieldHistory(partition, history.getFields());
     endOffset = guard.getEndOffset(partition);
     encodedOffset = split.offset();

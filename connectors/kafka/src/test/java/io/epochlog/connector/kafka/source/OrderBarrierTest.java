@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.testing.SourceDriver;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
@@ -17,6 +16,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
+import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,8 @@ package io.epochlog.connector.kafka.source.fetch;
  * Records of one producer epoch in a partition, whose marker has not been fetched.
  *
  * @param leaderEpoch that of its first batch
- * @param nextEpochOffset that of a later transaction's batch that has come before that marker, or -1
+ * @param nextEpochOffset that of a later transaction's batch that has come before that marker, or
+ *     -1
  */
 public record OpenTransaction(
     long producerId, int producerEpoch, int leaderEpoch, long firstOffset, long nextEpochOffset) {

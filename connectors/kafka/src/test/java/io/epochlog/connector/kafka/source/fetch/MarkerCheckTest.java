@@ -206,7 +206,12 @@ class MarkerCheckTest {
   private void addMarker(int epoch, ControlRecordType type) {
     batches.add(
         MemoryRecords.withEndTransactionMarker(
-            batches.size(), 0, leaderEpoch, PRODUCER_ID, (short) epoch, new EndTransactionMarker(type, 0)));
+            batches.size(),
+            0,
+            leaderEpoch,
+            PRODUCER_ID,
+            (short) epoch,
+            new EndTransactionMarker(type, 0)));
   }
 
   private PartitionData createResponse(int endOffset) {
