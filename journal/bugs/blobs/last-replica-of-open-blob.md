@@ -8,6 +8,8 @@
 
 **Fix.** The leader then ends the generation, or closes the attempt of an outside writer whose uploads wait, if a second node can take a copy.
 
+**A regression of that fix.** Another independent model tester of the core restarted a second of three blob nodes with its disk intact. The leader closed a waiting embedded writer at once, because it combined the present nodes with the classification of an earlier sweep. The blob is now classified at the decision, and only once every running holder has sent its inventory. The writer's error names this cause too.
+
 **Cost.** One rollback, or a restart of the outside writer, while it could save nothing anyway.
 
-**Test.** `BlobMaintenanceTest.copiesTheLastReplicaOfAnOpenBlobWhileNoBlobCanBePlaced`. The case of an outside writer has no test.
+**Test.** `BlobMaintenanceTest.copiesTheLastReplicaOfAnOpenBlobWhileNoBlobCanBePlaced`, `keepsAnOpenBlobWhoseSecondHolderHasReturned`. The case of an outside writer has no test.

@@ -32,6 +32,7 @@ class BlobMaintenanceTest {
           .filter(id -> !holders.contains(id))
           .findFirst()
           .orElseThrow();
+  private long lastPollNumber = 99;
 
   @Test
   void copiesTheReplicaOfANodeThatStaysDown() {
@@ -276,16 +277,7 @@ class BlobMaintenanceTest {
     BlobPlacement open = leader.commitBlob(100, /* closed= */ false);
     open.getReplicasList().subList(0, 2).forEach(replica -> leader.stopNode(replica.getNodeId()));
 
-    for (int count = 0; count < 40 && leader.getJob().getGeneration() == 1; count++) {
-      for (String workerId : List.of("worker-0", "worker-1")) {
-        Request.Builder poll = Request.newBuilder();
-        poll.getPollWriterBuilder()
-            .setWriter(leader.getWriterId(workerId))
-            .setPollNumber(100 + count);
-        leader.sendRequest(poll);
-      }
-      leader.runFor(Duration.ofMillis(200));
-    }
+    pollWritersOfFirstGeneration(leader);
     leader.runFor(Duration.ofSeconds(1));
 
     assertThat(leader.getStatus().getEventsList())
@@ -294,6 +286,44 @@ class BlobMaintenanceTest {
         .flatMap(nodeId -> leader.getBlobReply(nodeId).getRepairsList())
         .map(RepairTask::getBlobId)
         .containsExactly(open.getBlobId());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void keepsAnOpenBlobWhoseSecondHolderHasReturned(boolean hasInventory) {
+    ScriptedCoordinator leader = new ScriptedCoordinator(job -> job);
+    BlobPlacement open = leader.commitBlob(100, /* closed= */ false);
+    List<String> upNodeIds =
+        open.getReplicasList().subList(0, 2).stream().map(Replica::getNodeId).toList();
+    Stream.of("blob-0", "blob-1", "blob-2", "blob-3")
+        .filter(nodeId -> !upNodeIds.contains(nodeId))
+        .forEach(leader::stopNode);
+    leader.runWithoutHeartbeats(
+        List.of(upNodeIds.getFirst()), () -> pollWritersOfFirstGeneration(leader));
+    BlobHeartbeatRequest.Builder restarted = leader.getHeartbeat(upNodeIds.getFirst());
+    restarted.setIncarnation(restarted.getIncarnation() + 1).setFullInventory(hasInventory);
+    if (!hasInventory) {
+      restarted.clearReplicas();
+    }
+
+    pollWritersOfFirstGeneration(leader);
+
+    assertThat(leader.getJob().getGeneration()).isEqualTo(1);
+    assertThat(leader.getStatus().getEventsList())
+        .noneMatch(event -> event.getMessage().contains("closed for its repair"));
+  }
+
+  private void pollWritersOfFirstGeneration(ScriptedCoordinator leader) {
+    for (int count = 0; count < 40 && leader.getJob().getGeneration() == 1; count++) {
+      for (String workerId : List.of("worker-0", "worker-1")) {
+        Request.Builder poll = Request.newBuilder();
+        poll.getPollWriterBuilder()
+            .setWriter(leader.getWriterId(workerId))
+            .setPollNumber(++lastPollNumber);
+        leader.sendRequest(poll);
+      }
+      leader.runFor(Duration.ofMillis(200));
+    }
   }
 
   @Test

@@ -182,7 +182,7 @@ public final class BlobService {
       return List.of();
     }
     return term.getState().getBlobs().listOpenBlobs(log).stream()
-        .filter(blob -> degraded.hasOneReplica(blob.getBlobId()))
+        .filter(degraded::hasOneReplica)
         .toList();
   }
 

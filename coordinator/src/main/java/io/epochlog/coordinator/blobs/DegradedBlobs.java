@@ -120,8 +120,10 @@ final class DegradedBlobs {
     return defects.getOrDefault(blobId, Defect.REDUCED_SPREAD).lacksReplica();
   }
 
-  boolean hasOneReplica(long blobId) {
-    return defects.get(blobId) == Defect.ONE_REPLICA;
+  /** Returns whether that is known now: a holder that has just returned may have its replica. */
+  boolean hasOneReplica(BlobRecord blob) {
+    return findDefect(blob) == Defect.ONE_REPLICA
+        && blob.getNodeIdsList().stream().filter(nodes::isUp).allMatch(nodes::hasInventory);
   }
 
   int countBlobs(Defect defect) {
