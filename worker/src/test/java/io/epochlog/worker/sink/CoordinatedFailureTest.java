@@ -35,6 +35,8 @@ class CoordinatedFailureTest extends SinkTaskFixture {
   private Duration retention = Duration.ZERO;
   private Duration retentionAtRead = Duration.ZERO;
   private boolean isFailoverReported;
+  private boolean hasUnreachableHost;
+  private boolean isUnreachableHostReported;
   private Request.BodyCase oversizedBody = Request.BodyCase.BODY_NOT_SET;
 
   @BeforeEach
@@ -108,6 +110,16 @@ class CoordinatedFailureTest extends SinkTaskFixture {
     assertThat(isFailoverReported).isTrue();
   }
 
+  @Test
+  void passesAnUnreachableHostToTheCoordinator() {
+    assertThat(isUnreachableHostReported).isFalse();
+
+    hasUnreachableHost = true;
+    runForSeconds(5);
+
+    assertThat(isUnreachableHostReported).isTrue();
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"POLL_COMMIT_TASK", "REPORT_PHASE"})
   void showsAnOversizedMessageUntilOneGetsThrough(Request.BodyCase body) {
@@ -134,6 +146,7 @@ class CoordinatedFailureTest extends SinkTaskFixture {
       taskId++;
     }
     isFailoverReported |= request.getPollCommitTask().getFailoverSuspected();
+    isUnreachableHostReported |= request.getPollCommitTask().getHostUnreachable();
     CommitTask.Builder task =
         CommitTask.newBuilder()
             .setTaskId(taskId)
@@ -179,6 +192,11 @@ class CoordinatedFailureTest extends SinkTaskFixture {
     @Override
     public boolean isFailoverSuspected() {
       return true;
+    }
+
+    @Override
+    public boolean hasUnreachableHost() {
+      return hasUnreachableHost;
     }
 
     @Override

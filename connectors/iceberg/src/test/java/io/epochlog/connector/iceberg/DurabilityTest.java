@@ -1,5 +1,10 @@
 package io.epochlog.connector.iceberg;
 
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.jdbc.JdbcCatalog;
+import java.util.Map;
+import java.io.IOException;
 import static io.epochlog.connector.iceberg.TableFixture.SCHEMA;
 import static org.apache.iceberg.TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED;
 import static org.apache.iceberg.TableProperties.METADATA_PREVIOUS_VERSIONS_MAX;
@@ -137,7 +142,10 @@ class DurabilityTest {
     try (PostgresServer primary = PostgresServer.startNew("fsync = off")) {
       fixture.setOption("uri", primary.getUrl());
       fixture.setOption("properties.jdbc.user", PostgresServer.USER);
-      fixture.openDriver(SCHEMA).addRow(0, 1, "a").commitRows();
+      SinkDriver first = fixture.openDriver(SCHEMA);
+      ((CoordinatedConnection) first.getConnection()).setRetention(Duration.ZERO);
+      first.addRow(0, 1, "a").commitRows();
+      Path replicatedFile = shortenMetadataLog(primary);
       try (PostgresServer standby = primary.startStandby()) {
         fixture.setOption(
             "uri",
@@ -156,9 +164,32 @@ class DurabilityTest {
             .ignoreExceptions()
             .until(() -> open.readProgress().rowCount() == 1 && open.isFailoverSuspected());
         SinkDriver driver = fixture.openDriver(SCHEMA);
-        driver.addRow(0, 3, "c").commitRows();
-        assertThat(driver.getConnection().hasUnreachableHost()).isTrue();
+        CoordinatedConnection former = (CoordinatedConnection) driver.getConnection();
+        former.setRetention(Duration.ZERO);
+        for (int id = 3; id < 20; id++) {
+          driver.addRow(0, id, "c").commitRows();
+        }
+        // This call follows the deletion on the connection's catalog thread.
+        former.readProgress();
+        assertThat(former.hasUnreachableHost()).isTrue();
+        assertThat(replicatedFile).as("the metadata file that the standby has received").exists();
       }
+    }
+  }
+
+  /** Lets a few commits make a metadata file deletable, and returns the current one. */
+  private Path shortenMetadataLog(PostgresServer server) throws IOException {
+    try (JdbcCatalog catalog = new JdbcCatalog()) {
+      catalog.initialize(
+          fixture.getCatalog().name(),
+          Map.of(
+              "uri", server.getUrl(),
+              "jdbc.user", PostgresServer.USER,
+              "warehouse", directory.resolve("warehouse").toString(),
+              "io-impl", WarehouseFileIo.class.getName()));
+      Table table = catalog.loadTable(IcebergContract.TABLE);
+      table.updateProperties().set(METADATA_PREVIOUS_VERSIONS_MAX, "4").commit();
+      return Path.of(((HasTableOperations) table).operations().current().metadataFileLocation());
     }
   }
 
