@@ -178,6 +178,32 @@ class OptionHistoryTest extends StateMachineFixture {
   }
 
   @Test
+  void stopsBeforeAReplayIntoAFormerTableThatWasNotRestoredWithTheProgress() {
+    submitClaim(createClaimWithProgress("1", "original", 20));
+    updateSink("old-server", "february");
+    requestRewind(RewindSinkRequest.newBuilder());
+    submitClaim(createClaimWithProgress("2", "restored", 10));
+    ClaimReport.Builder replay = createClaimWithProgress("1", "restored", 10);
+
+    assertThat(submitClaim(replay).getStopReason())
+        .contains("twice", "--current-options", "--trust-target");
+    requestRewind(RewindSinkRequest.newBuilder().setTrustTarget(true));
+    assertThat(submitClaim(replay).getEndSequencesList()).containsExactly(20L);
+    assertThat(submitClaim(replay).hasAccepted()).as("without a pending rewind").isTrue();
+  }
+
+  @Test
+  void replaysIntoAFormerTableThatWasRestoredWithTheProgress() {
+    submitClaim(createClaimWithProgress("1", "original", 20));
+    updateSink("old-server", "february");
+    requestRewind(RewindSinkRequest.newBuilder());
+    submitClaim(createClaimWithProgress("2", "restored", 10));
+
+    assertThat(submitClaim(createClaimWithProgress("3", "restored", 10)).getEndSequencesList())
+        .containsExactly(20L);
+  }
+
+  @Test
   void namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased() {
     addSecondSink();
     assertThat(listFormerTables(SECOND_SINK_ID)).isEmpty();
@@ -280,6 +306,13 @@ class OptionHistoryTest extends StateMachineFixture {
       String systemId, String tableId, long nextSequence) {
     ClaimReport.Builder claim = ClaimReport.newBuilder().addNextSequences(nextSequence);
     claim.getStoreBuilder().setSystemId(systemId).setTableName(tableId).setTableId(tableId);
+    return claim;
+  }
+
+  private static ClaimReport.Builder createClaimWithProgress(
+      String tableId, String progressId, long nextSequence) {
+    ClaimReport.Builder claim = createClaim("7", tableId, nextSequence);
+    claim.getStoreBuilder().setProgressId(progressId);
     return claim;
   }
 

@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.client.connector.SinkException;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -9,7 +10,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -84,24 +84,22 @@ final class ConnectionMonitor {
   /**
    * Watches {@code socket} until it is closed.
    *
-   * @param credentials the properties with which the probe logs in
+   * @param options those with whose credentials the probe logs in
    */
-  synchronized void addSocket(TrackedSocket socket, Client client, Properties credentials) {
+  synchronized void addSocket(TrackedSocket socket, Client client, PostgresOptions options) {
     entries.add(new Entry(socket, client));
     if (!running) {
-      Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(credentials));
+      Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(options));
       running = true;
     }
   }
 
-  private void runChecks(Properties credentials) {
-    Properties properties =
-        PostgresConnections.buildProbeProperties(credentials, PROBE_TIMEOUT_SECONDS);
+  private void runChecks(PostgresOptions options) {
     while (continueRunning()) {
       if (!listBlockedOperations().isEmpty()) {
-        try (Connection probe = PostgresConnections.openConnection(url, properties)) {
+        try (Connection probe = PostgresConnections.openConnection(url, PostgresConnections.buildProbeProperties(options.loadCredentials(), PROBE_TIMEOUT_SECONDS))) {
           probeWhileBlocked(probe);
-        } catch (SQLException | RuntimeException e) {
+        } catch (SQLException | SinkException | RuntimeException e) {
           LOG.debug("the probe failed, so the blocked connections keep their timeouts", e);
           closeReplacedSockets();
         }

@@ -141,7 +141,7 @@ final class PostgresSession implements SqlSession {
     Consumer<TrackedSocket> listener =
         socket -> {
           socketGuard.setSocket(socket);
-          ConnectionMonitor.getMonitor(hostUrl, options).addSocket(socket, client, credentials);
+          ConnectionMonitor.getMonitor(hostUrl, options).addSocket(socket, client, options);
         };
     PrimaryServer connected =
         ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
@@ -250,7 +250,7 @@ final class PostgresSession implements SqlSession {
     CopyChannel channel = new CopyChannel(opened, hazards.hasReceivedMessages());
     TruncatedTableCheck truncation = new TruncatedTableCheck(opened, tables);
     if (isRewindRequested) {
-      truncation.examineRestoredTable();
+      truncation.examineRestoredTable(recordedStore, identifyStore(table, tables.progress()));
     }
     if (sqlOptions.mode() == WriteMode.APPEND) {
       truncation.verifyRows(columns, options.timeout());
@@ -347,8 +347,8 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean hasOtherPrimary() {
-    PrimaryServer connected = server;
-    return connected != null && hosts.hasOtherPrimary(connected, credentials);
+    PrimaryServer primary = server;
+    return primary != null && hosts.hasOtherPrimary(primary, options.reloadLogin(credentials));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.connector.sql.ColumnMapping;
@@ -56,9 +57,15 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
         AND (SELECT relkind = 'r' FROM pg_class WHERE oid = to_regclass(?)) ORDER BY age(xmin) LIMIT 1
       """;
 
-  /** Stores the verdict if the table was emptied after the last change of its progress. */
-  void examineRestoredTable() throws SQLException {
-    if (!tables.hasCommittedRows()) {
+  /**
+   * Stores the verdict if the table was emptied after the last change of its progress. A restored
+   * progress table is exempt: a parallel restore truncates each table, and so does the operator
+   * with one that is newer than the backup. The coordinator compares the ids of both tables then.
+   */
+  void examineRestoredTable(StoreIdentity recorded, StoreIdentity found) throws SQLException {
+    boolean isProgressRestored =
+        !recorded.progressId().isEmpty() && !recorded.progressId().equals(found.progressId());
+    if (!tables.hasCommittedRows() || isProgressRestored) {
       return;
     }
     Optional<String> fileAge =
@@ -91,7 +98,7 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
           ("table %1$s was truncated, and lacks its newest committed rows. If that was"
                   + " a restore, replace the rows of %2$s with %3$s, and no other sink's, with those of"
                   + " the same backup, and run sink rewind. If the table is empty and is to get all rows again, run"
-                  + " DELETE FROM %2$s WHERE %3$s, and then sink rewind --trust-target. To continue with the table as it is, run:"
+                  + " DELETE FROM %2$s WHERE %3$s, and then sink rewind --trust-target --current-options. To continue with the table as it is, run:"
                   + " UPDATE %2$s SET commit_count = 0 WHERE %4$s")
               .formatted(
                   tables.target(), tables.progress(), buildSinkFilter(), buildVerdictFilter()),

@@ -58,10 +58,13 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     Sink sink = createSink(schema, Map.of("mode", mode));
     openDriver(sink, schema, 1).addRow(0, 1, 1).commitRows();
     executeSql("TRUNCATE events");
-    openDriver(sink, schema, 2).addRow(0, 2, 1).commitRows();
+    SinkDriver second = openDriver(sink, schema, 2);
+    second.addRow(0, 2, 1).commitRows();
+    StoreIdentity recorded = second.getConnection().identifyStore();
     Callable<Long> rewind =
         () -> {
           SinkDriver driver = createDriver(sink, schema, 3, ALL_VNODES);
+          driver.getConnection().setRecordedStore(recorded);
           driver.getConnection().setRewindRequested();
           driver.claimVnodes();
           return driver.getCommittedRowCount();
@@ -69,7 +72,10 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
     assertThat(rewind.call()).isEqualTo(2);
 
     executeSql("TRUNCATE events");
-    String error = assertFailure(REJECTED, rewind::call).contains("was truncated").actual();
+    String error =
+        assertFailure(REJECTED, rewind::call)
+            .contains("was truncated", "--trust-target --current-options")
+            .actual();
     assertFailure(REJECTED, () -> openDriver(sink, schema, 3));
 
     executeSql(
@@ -77,6 +83,23 @@ abstract class PostgresSuccessionContract extends PostgresRejectionContract {
             ? error.substring(error.indexOf("DELETE"), error.indexOf(", and then"))
             : error.substring(error.indexOf("UPDATE")));
     assertThat(rewind.call()).isEqualTo(isProgressDeleted ? 0 : 2);
+  }
+
+  @Test
+  void rewindsInAnEmptiedTableWhoseProgressTableWasRestored() throws Exception {
+    SinkDriver first = openDriver(1);
+    first.addRow(0, 1, "a").commitRows();
+    StoreIdentity recorded = first.getConnection().identifyStore();
+    first.close();
+    recreateTables("epochlog_progress");
+    executeSql("TRUNCATE events");
+
+    SinkDriver rewound = createDriver(createSink(SCHEMA), SCHEMA, 2, ALL_VNODES);
+    rewound.getConnection().setRecordedStore(recorded);
+    rewound.getConnection().setRewindRequested();
+    rewound.claimVnodes();
+
+    assertThat(rewound.getCommittedRowCount()).isEqualTo(1);
   }
 
   @Test

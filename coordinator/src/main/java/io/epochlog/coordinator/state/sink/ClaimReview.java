@@ -169,7 +169,8 @@ public final class ClaimReview {
             .or(this::findLostCommits)
             .or(this::findUnorderedRewind)
             .or(this::findReplayInAnotherDatabase)
-            .or(this::findReplayWithAnotherProgressTable);
+            .or(this::findReplayWithAnotherProgressTable)
+            .or(this::findReplayIntoUnrestoredTable);
     if (contradiction.isPresent()) {
       return result.setStopReason(contradiction.get()).build();
     }
@@ -368,10 +369,30 @@ public final class ClaimReview {
             .formatted(recorded.getTableName(), found.getTableName(), formatCommand()));
   }
 
+  /** {@link #findReplacement} compares only the table of the previous claim. */
+  private Optional<String> findReplayIntoUnrestoredTable() {
+    if (rewind.getTrustTarget()
+        || !sink.getOptionHistory()
+            .replaysIntoUnrestoredTable(claims.getShardRange(vnodes), claim)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("the progress table was restored and the sink's former table %1$s was not, so it could get rows twice; to"
+                + " deliver the lost rows to the present table, run: %2$s --current-options; to deliver them to %1$s,"
+                + " restore it too, or empty it if it is newer than the backup, and run: %2$s --trust-target")
+            .formatted(found.getTableName(), formatCommand()));
+  }
+
   private void acceptClaim() {
     claims.recordClaim(vnodes);
     if (!hasProgress()) {
       return;
+    }
+    if (claims.isRewindRequested(vnodes)
+        && isSameSystem()
+        && !recorded.getProgressId().isEmpty()
+        && !recorded.getProgressId().equals(found.getProgressId())) {
+      sink.getOptionHistory().recordRestoredProgress(found.getSystemId());
     }
     if (sink.getOptionHistory()
         .recordClaim(

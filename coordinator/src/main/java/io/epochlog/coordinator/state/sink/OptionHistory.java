@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.state.sink;
 
+import java.util.TreeSet;
+import java.util.Set;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.FormerOptionsRecord;
@@ -31,6 +33,7 @@ public final class OptionHistory {
     private final List<String> tableIds;
     private final long[] endSequences;
     private final long endCommandNumber;
+    private final Set<String> unrestoredTableIds;
 
     /** The vnodes whose store was found before their end, and has not reached it since. */
     private final BitSet replayingVnodes;
@@ -43,6 +46,7 @@ public final class OptionHistory {
       tableIds = stored.getTableIdsList();
       endSequences = Longs.toArray(stored.getEndSequencesList());
       endCommandNumber = stored.getEndCommandNumber();
+      unrestoredTableIds = new TreeSet<>(stored.getUnrestoredTableIdsList());
       replayingVnodes = BitSet.valueOf(stored.getReplayingVnodes().toByteArray());
     }
 
@@ -53,6 +57,7 @@ public final class OptionHistory {
           .addAllTableIds(tableIds)
           .addAllEndSequences(Longs.asList(endSequences))
           .setEndCommandNumber(endCommandNumber)
+          .addAllUnrestoredTableIds(unrestoredTableIds)
           .setReplayingVnodes(ByteString.copyFrom(replayingVnodes.toByteArray()))
           .build();
     }
@@ -189,6 +194,22 @@ public final class OptionHistory {
     return false;
   }
 
+  /** Follows a restore that has replaced the progress table on the system {@code systemId}. */
+  void recordRestoredProgress(String systemId) {
+    for (Version version : versions) {
+      version.tableIds.stream()
+          .filter(id -> id.startsWith(systemId + "/"))
+          .forEach(version.unrestoredTableIds::add);
+    }
+  }
+
+  /** Returns whether {@code shard} replays into a table that has outlived a restored progress. */
+  boolean replaysIntoUnrestoredTable(VnodeRange shard, ClaimReport claim) {
+    return findReplayedVersion(shard)
+        .filter(version -> version.unrestoredTableIds.contains(formatTableId(claim)))
+        .isPresent();
+  }
+
   void clearVersions() {
     versions.clear();
   }
@@ -221,9 +242,10 @@ public final class OptionHistory {
       VnodePositions committed) {
     Optional<Version> previous = findReplayedVersion(shard);
     if (previous.isEmpty()) {
-      followRename(claim.getStore().getSystemId() + "/" + claim.getStore().getTableId(), present);
+      followRename(formatTableId(claim), present);
     }
     for (Version version : versions) {
+      version.unrestoredTableIds.remove(formatTableId(claim));
       for (int index = 0; index < claim.getNextSequencesCount(); index++) {
         int vnode = vnodes.start() + index;
         long sequence = claim.getNextSequences(index);
@@ -271,6 +293,10 @@ public final class OptionHistory {
         version.spec = RowOptions.copyTarget(version.spec, present);
       }
     }
+  }
+
+  private static String formatTableId(ClaimReport claim) {
+    return claim.getStore().getSystemId() + "/" + claim.getStore().getTableId();
   }
 
   private Optional<Version> findReplayedVersion(VnodeRange shard) {

@@ -1,0 +1,13 @@
+# A replay doubled the rows of a former table that the restore had kept
+
+**Found by** an independent model tester of the operator's tools, before the release. A table was renamed from `a` to `b`, and a dump from before that was restored. The sink was given `a` again. `job wait` succeeded with 1,000 of 3,000 rows in `a`, and 5,000 in the obsolete `b`.
+
+**Cause.** The replay went to `b`, where the rows had been committed. The coordinator notices a progress table that was replaced without its table only if two consecutive claims name the same table, and these named `a` and then `b`.
+
+**Fix.** A claim that follows a rewind with a new progress table marks the table ids of all retained versions. A replay that finds such an id stops, because that table has outlived the restore. The error names `--current-options` for the present table, and `--trust-target` for a former one that has been emptied.
+
+**Rejected.** Storing each version's progress table id would stop a replacement with another progress table after every failover. Letting the first `--trust-target` cover the former tables would accept one that the operator has not looked at.
+
+**Cost.** A restore across two new tables needs a second `--trust-target`.
+
+**Test.** `OptionHistoryTest.stopsBeforeAReplayIntoAFormerTableThatWasNotRestoredWithTheProgress` and `replaysIntoAFormerTableThatWasRestoredWithTheProgress`
