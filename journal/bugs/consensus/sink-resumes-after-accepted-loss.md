@@ -10,6 +10,6 @@
 
 **Rejected.** Skipping epochs fails for external logs, whose clients number them.
 
-**Cost.** It changes a command, so it needs feature level 0.5. At a lower level the old behavior remains; refusing the acceptance there could deadlock, because the finalization needs every node. A finished sink is checked once more.
+**Cost.** It changes a command, so it needs feature level 0.5. At a lower level the acceptance waits for the finalization, so the cluster cannot go back to the earlier release afterwards. The finalization normally needs every node, and a blob node with replicas cannot be removed during a loss; it therefore ignores blob nodes that are down meanwhile. Recording the ends without the level was rejected, because a member of 0.4.0 would apply the stopped claim as an accepted one. A finished sink is checked once more.
 
-**Test.** `ClaimReviewTest.stopsAStoreWithRowsOfLostCheckpointsUntilItIsRestored`; the planted fault `resume-sink-with-lost-rows`.
+**Test.** `ClaimReviewTest.stopsAStoreWithRowsOfLostCheckpointsUntilItIsRestored`; `MetadataLossTest.acceptsALossOnlyAfterTheFinalization`; the planted fault `resume-sink-with-lost-rows`.

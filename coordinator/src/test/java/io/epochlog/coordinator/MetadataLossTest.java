@@ -1,5 +1,7 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.rpc.NodeVersions;
+import io.epochlog.core.feature.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +79,27 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getLastError()).isEmpty();
     assertThat(coordinator.getBlobReply(holderId).getDeleteBlobIdsList()).containsExactly(999L);
     assertThat(coordinator.allocateBlob().getBlobId()).isGreaterThan(999);
+  }
+
+  /** A blob node that has replicas cannot be removed, so the finalization must not wait for it. */
+  @Test
+  void acceptsALossOnlyAfterTheFinalization() {
+    ScriptedCoordinator unfinalized = new ScriptedCoordinator(FeatureLevel.V0_4, sink -> sink);
+    List<Replica> replicas = unfinalized.commitBlob(100).getReplicasList();
+    unfinalized.getHeartbeat(replicas.get(0).getNodeId()).setHighestBlobId(999);
+    unfinalized.stopNode(replicas.get(1).getNodeId());
+    unfinalized.getLog().acceptLoss();
+    unfinalized.runFor(Duration.ofSeconds(15));
+    assertThat(unfinalized.getJob().getLastError()).contains("holds blob 999", "finalize-upgrade");
+
+    unfinalized.getLog().setFollowerVersion(NodeVersions.CURRENT);
+    Request.Builder raise = Request.newBuilder();
+    raise.getRaiseFeatureLevelBuilder().setFeatureLevel(FeatureLevel.V0_5.getNumber());
+    unfinalized.call(raise);
+    unfinalized.runFor(Duration.ofSeconds(1));
+
+    assertThat(unfinalized.getJob().getLastError()).doesNotContain("holds blob 999");
+    assertThat(unfinalized.getJob().getSinks(0).getUnverified()).isTrue();
   }
 
   /**

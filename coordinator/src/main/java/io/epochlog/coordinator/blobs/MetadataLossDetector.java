@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import io.epochlog.core.feature.FeatureLevel;
 import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.CheckpointHistory;
@@ -184,7 +185,7 @@ final class MetadataLossDetector {
     if (lossEvidence.isEmpty() || commandInFlight) {
       return;
     }
-    if (term.getLog().isLossAccepted()) {
+    if (term.getLog().isLossAccepted() && canRecordLogEnds()) {
       long nextBlobId = Math.max(highestBlobId, blobs.getNextBlobId()) + SKIPPED_BLOB_ID_COUNT;
       submitCommand(Command.newBuilder().setAcceptMetadataLoss(nextBlobId), this::clearLoss);
     } else if (blobs.getLossEvidence().isEmpty()) {
@@ -193,6 +194,11 @@ final class MetadataLossDetector {
           Command.newBuilder().setRecordMetadataLoss(lossEvidence),
           () -> term.recordEvent(getError()));
     }
+  }
+
+  /** Without those ends, a sink or a consumer that has lost rows would skip saved ones. */
+  private boolean canRecordLogEnds() {
+    return term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
   }
 
   boolean hasLoss() {
@@ -211,7 +217,9 @@ final class MetadataLossDetector {
             + "; the coordinators have lost checkpoints. Keep the blob nodes' disks, and restore the"
             + " coordinators' current data directories. If those are gone, continue from the last"
             + " checkpoint that remains by creating the file force-join in the leader's data"
-            + " directory (docs/coordinator.md)";
+            + " directory"
+            + (canRecordLogEnds() ? "" : ", which takes effect only after epochlog cluster finalize-upgrade")
+            + " (docs/coordinator.md)";
   }
 
   private void recordLoss(String observation) {

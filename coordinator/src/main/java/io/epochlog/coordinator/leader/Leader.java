@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.leader;
 
+import io.epochlog.rpc.proto.NodeStatus;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -373,7 +374,7 @@ public final class Leader {
                   .getFeatureLevels()
                   .checkRaise(
                       command.getRaiseFeatureLevel(),
-                      nodeStatuses.describeNodes(),
+                      listNodesThatBlockARaise(),
                       nodeStatuses::isUp);
               return runCommand(command);
             })
@@ -382,6 +383,20 @@ public final class Leader {
               term.recordEvent("the feature level is " + term.getState().getFeatureLevel());
               return response;
             });
+  }
+
+  /**
+   * The acceptance of lost checkpoints needs the raise, and a blob node that is down cannot be
+   * drained before that. A node of an earlier release is refused when it returns.
+   */
+  private List<NodeStatus> listNodesThatBlockARaise() {
+    return nodeStatuses.describeNodes().stream()
+        .filter(
+            node ->
+                !cluster.getBlobs().hasMetadataLoss()
+                    || !node.getRole().equals("blob")
+                    || nodeStatuses.isUp(node))
+        .toList();
   }
 
   private GetJobCatalogResponse describeJobs(GetJobCatalogRequest request) {
