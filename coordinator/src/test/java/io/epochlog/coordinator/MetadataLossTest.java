@@ -1,7 +1,5 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.rpc.NodeVersions;
-import io.epochlog.core.feature.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import ch.qos.logback.core.AppenderBase;
 import com.google.common.collect.Lists;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobPlacement;
 import io.epochlog.rpc.proto.CheckpointWatermark;

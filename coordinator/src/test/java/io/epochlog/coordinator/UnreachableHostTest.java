@@ -55,7 +55,25 @@ class UnreachableHostTest {
   }
 
   @Test
-  void releasesRowsAfterTheRetentionIfDisksAreShort() {
+  void newLeaderReportsAPendingCheckUnlessAllRowsWereConfirmed() {
+    coordinator.runFor(Duration.ofSeconds(2));
+    coordinator.stopDelivery();
+    coordinator.restartLeadership();
+    assertThat(coordinator.getJob().getSinks(0).getHostCheckPending()).isTrue();
+
+    coordinator.setHostUnreachable(false);
+    coordinator.startDelivery();
+    coordinator.runFor(Duration.ofSeconds(3));
+    assertThat(coordinator.getJob().getSinks(0).getHostCheckPending()).isFalse();
+    coordinator.stopDelivery();
+    coordinator.restartLeadership();
+
+    assertThat(coordinator.getJob().getSinks(0).getRetainedRows()).isPositive();
+    assertThat(coordinator.getJob().getSinks(0).getHostCheckPending()).isFalse();
+  }
+
+  @Test
+  void keepsTheRowsAndLimitsTheJobIfDisksAreShort() {
     for (int index = 0; index < 4; index++) {
       coordinator
           .getHeartbeat("blob-" + index)
@@ -64,11 +82,13 @@ class UnreachableHostTest {
     }
     coordinator.runFor(Duration.ofSeconds(5));
 
-    assertThat(coordinator.getJob().getRetainedBytes())
-        .as("the rows within the retention")
-        .isPositive()
-        .isLessThan(TOTAL_BYTES);
+    assertThat(coordinator.getJob().getRetainedBytes()).isEqualTo(TOTAL_BYTES);
     assertThat(coordinator.getJob().getWarningsList())
-        .anyMatch(text -> text.contains("former primary"));
+        .anyMatch(text -> text.contains("disk space limits the backlog"));
+
+    coordinator.setHostUnreachable(false);
+    coordinator.runFor(Duration.ofSeconds(15));
+
+    assertThat(coordinator.getJob().getRetainedBytes()).isZero();
   }
 }

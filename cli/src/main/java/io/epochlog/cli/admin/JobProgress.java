@@ -36,14 +36,18 @@ final class JobProgress {
             : job.getSinksList().stream()
                 .flatMap(sink -> findStoppingError(sink).stream())
                 .findFirst();
-    if (!job.getState().equals("finished")) {
-      return new Progress(false, description, stoppingError);
-    }
-    Optional<String> doubt =
-        job.getSinksList().stream()
-            .flatMap(sink -> findUnreachableHostError(sink).stream())
-            .findFirst();
-    return new Progress(doubt.isEmpty(), description, doubt);
+    return job.getState().equals("finished")
+        ? measureConfirmation(job.getSinksList(), description)
+        : new Progress(false, description, stoppingError);
+  }
+
+  /** The goal: that of {@link #measureDelivery}, on a server that cannot be a former primary. */
+  static Progress measureConfirmedDelivery(JobStatus job, String sinkName, long epoch) {
+    Progress delivery = measureDelivery(job, sinkName, epoch);
+    return delivery.isDone()
+        ? measureConfirmation(
+            List.of(JobStatuses.selectSink(job, sinkName)), delivery.description())
+        : delivery;
   }
 
   /** The goal: one sink has committed every row up to and including {@code epoch}. */
@@ -117,6 +121,21 @@ final class JobProgress {
             "sink %s is stopped: %s"
                 .formatted(sink.getName(), formatSingleLine(sink.getLastError())))
         : Optional.empty();
+  }
+
+  private static Progress measureConfirmation(List<SinkStatus> sinks, String description) {
+    Optional<String> doubt =
+        sinks.stream().flatMap(sink -> findUnreachableHostError(sink).stream()).findFirst();
+    Optional<SinkStatus> unchecked =
+        sinks.stream().filter(SinkStatus::getHostCheckPending).findFirst();
+    if (doubt.isPresent() || unchecked.isEmpty()) {
+      return new Progress(doubt.isEmpty(), description, doubt);
+    }
+    return new Progress(
+        false,
+        "%s; sink %s has not reported a check of its target to the new leader, for which it must be running"
+            .formatted(description, unchecked.get().getName()),
+        findStoppingError(unchecked.get()));
   }
 
   private static Optional<String> findUnreachableHostError(SinkStatus sink) {

@@ -370,7 +370,8 @@ public final class SinkCommand extends AdminCommand {
     long targetEpoch =
         epoch != null ? epoch : queryCluster(poller::fetchStatus).getCommittedEpoch();
     waitForGoal(
-        admin -> JobProgress.measureDelivery(poller.fetchStatus(admin), sinkName, targetEpoch),
+        admin ->
+            JobProgress.measureConfirmedDelivery(poller.fetchStatus(admin), sinkName, targetEpoch),
         timeout);
   }
 

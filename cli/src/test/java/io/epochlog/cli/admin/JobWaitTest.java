@@ -51,6 +51,29 @@ class JobWaitTest {
   }
 
   @Test
+  void sinkWaitFailsWhileTheRowsMayBeOnAFormerPrimary() {
+    JobStatus.Builder job = createJob("running", "running", "").toBuilder();
+    job.getSinksBuilder(0).setTruncatedEpoch(7).setRetainedRows(1);
+    assertThat(JobProgress.measureConfirmedDelivery(job.build(), "warehouse", 7).isDone()).isTrue();
+
+    job.getSinksBuilder(0).setHostUnreachable(true);
+    StatusWaiter.Progress progress =
+        JobProgress.measureConfirmedDelivery(job.build(), "warehouse", 7);
+
+    assertThat(progress.isDone()).isFalse();
+    assertThat(progress.stoppingError().orElseThrow()).contains("former primary");
+  }
+
+  @Test
+  void waitsUntilANewLeaderKnowsTheStateOfTheHosts() {
+    JobStatus.Builder job = FINISHED.toBuilder();
+    job.getSinksBuilder(0).setHostCheckPending(true).setRetainedRows(1);
+
+    assertThat(waitForJob(second -> second < 20 ? job.build() : FINISHED)).contains("finished");
+    assertThat(elapsed).hasSeconds(20);
+  }
+
+  @Test
   void failsWithThePositionOfARejectedRow() {
     JobStatus job =
         createJob("running", "running", "").toBuilder()

@@ -46,8 +46,8 @@ public interface FailoverDetection {
 
   /**
    * Returns whether another server of the store does not answer, and may have replaced this one.
-   * Unlike {@link #isFailoverSuspected}, that may last: the log keeps the committed rows until it
-   * needs their space. Called after {@link #identifyStore}, and does not block.
+   * Unlike {@link #isFailoverSuspected}, that may last: the log keeps the committed rows until the
+   * server answers. Called after {@link #identifyStore}, and does not block.
    */
   default boolean hasUnreachableHost() {
     return false;

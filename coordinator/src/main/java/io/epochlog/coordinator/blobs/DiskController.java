@@ -45,12 +45,6 @@ public final class DiskController {
       this.remedy = remedy;
     }
 
-    /** Returns the warning for a job whose sink cannot reach one of its hosts. */
-    public String describeUnconfirmedRelease() {
-      return "%s, so rows were released although a host of a sink does not answer; if that host was promoted, only the former primary has them. Restore the link or remove the host from the sink's URL, or %s"
-          .formatted(cause, remedy);
-    }
-
     /** Returns the warning for a job with {@code retention}. */
     public String describeShortening(Duration retention) {
       return "%s, so committed rows are kept for less than the retention of %d s, but for at least 60 s, and an older backup may be unable to rewind; %s"

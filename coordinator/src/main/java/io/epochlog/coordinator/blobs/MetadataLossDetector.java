@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.blobs;
 
-import io.epochlog.core.feature.FeatureLevel;
 import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.CheckpointHistory;
@@ -10,6 +9,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.util.HashSet;
@@ -218,7 +218,9 @@ final class MetadataLossDetector {
             + " coordinators' current data directories. If those are gone, continue from the last"
             + " checkpoint that remains by creating the file force-join in the leader's data"
             + " directory"
-            + (canRecordLogEnds() ? "" : ", which takes effect only after epochlog cluster finalize-upgrade")
+            + (canRecordLogEnds()
+                ? ""
+                : ", which takes effect only after epochlog cluster finalize-upgrade")
             + " (docs/coordinator.md)";
   }
 

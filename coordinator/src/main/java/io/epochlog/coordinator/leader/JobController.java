@@ -244,9 +244,7 @@ final class JobController implements DiskController.Job {
           targetReleasedBytes,
           () ->
               recordShortening(
-                  readers.hasUnreachableHost()
-                      ? shortage.describeUnconfirmedRelease()
-                      : shortage.describeShortening(JobRetention.getDuration(log.getSpec()))));
+                  shortage.describeShortening(JobRetention.getDuration(log.getSpec()))));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.leader;
 
-import io.epochlog.rpc.proto.NodeStatus;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -39,6 +38,7 @@ import io.epochlog.rpc.proto.GetJobCatalogResponse;
 import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.LocateRowsRequest;
+import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.PollWriterRequest;

@@ -166,11 +166,6 @@ public final class ReaderController {
     retention.releaseEarly(targetReleasedBytes, onRelease);
   }
 
-  /** Returns whether a host of the sink's store does not answer, and may have been promoted. */
-  public boolean hasUnreachableHost() {
-    return retention.hasUnreachableHost();
-  }
-
   /** Returns the stored bytes from the log's start that {@link #shortenRetention} can release. */
   public long getReleasableEndBytes() {
     return retention.getReleasableEndBytes();
@@ -348,9 +343,11 @@ public final class ReaderController {
     sinkTasks.stream()
         .flatMap(SinkTaskSession::describeMissingActors)
         .forEach(status::addWaitingFor);
-    status.setHostUnreachable(hasUnreachableHost());
+    status.setHostUnreachable(retention.hasUnreachableHost());
+    status.setHostCheckPending(retention.isHostCheckPending());
     status.setFailoverSuspected(
-        hasUnreachableHost() || sinkTasks.stream().anyMatch(SinkTaskSession::isFailoverSuspected));
+        status.getHostUnreachable()
+            || sinkTasks.stream().anyMatch(SinkTaskSession::isFailoverSuspected));
     status.setCommitsSettled(
         sink.isPaused()
             && !sinkTasks.isEmpty()

@@ -14,7 +14,6 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import java.time.Duration;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * tasks' confirmations with each step.
  *
  * <p>A confirmation is <i>provisional</i> if another host of the store did not answer, because the
- * confirming server may then be a former primary. It is replicated only when space is short, so
- * that a dead standby does not throttle the job.
+ * confirming server may then be a former primary. It releases no row, so the job is throttled once
+ * those rows fill its disk space.
  */
 final class RetentionController {
   private static final int STEPS_PER_RETENTION = 12;
@@ -40,6 +39,9 @@ final class RetentionController {
 
   /** The vnodes whose last check found an unreachable host. They outlast a generation. */
   private final BitSet unreachableHostVnodes = new BitSet();
+
+  /** The vnodes whose check is known only to an earlier leader. */
+  private final BitSet uncheckedVnodes = new BitSet();
 
   private long lastStepActiveNanos;
   private boolean commandInFlight;
@@ -61,6 +63,9 @@ final class RetentionController {
     this.sink = sink;
     this.commands = commands;
     lastStepActiveNanos = term.getActiveNanos();
+    if (!sink.getSpec().getConsumer() && sink.getRetention().hasUnconfirmedRows()) {
+      uncheckedVnodes.set(0, log.getAllVnodes().end());
+    }
   }
 
   /** Records the last check of the sink task that has {@code vnodes}. */
@@ -68,7 +73,7 @@ final class RetentionController {
     recordConfirmation(vnodes, report.getConfirmedTimeMs(), report.getHostUnreachable());
     if (report.getFailoverSuspected()) {
       // The sink task has checked its store, although it may have confirmed no time yet.
-      unreachableHostVnodes.set(vnodes.start(), vnodes.end(), report.getHostUnreachable());
+      recordCheck(vnodes, report.getHostUnreachable());
     }
   }
 
@@ -76,7 +81,7 @@ final class RetentionController {
   void recordConfirmation(VnodeRange vnodes, long timeMillis, boolean isProvisional) {
     // A sink task that has not checked its store yet reports the time 0 and no unreachable host.
     if (isProvisional || timeMillis > 0) {
-      unreachableHostVnodes.set(vnodes.start(), vnodes.end(), isProvisional);
+      recordCheck(vnodes, isProvisional);
     }
     if (isProvisional) {
       provisionalTimesMillis.merge(vnodes, timeMillis, Math::max);
@@ -91,25 +96,21 @@ final class RetentionController {
     return !unreachableHostVnodes.isEmpty();
   }
 
-  /** Returns whether the last confirmation of some vnodes is provisional. */
-  private boolean hasProvisionalConfirmation() {
-    return !provisionalTimesMillis.isEmpty();
+  /** Returns whether this leader has yet to learn if a host of the store is unreachable. */
+  boolean isHostCheckPending() {
+    return !uncheckedVnodes.isEmpty();
+  }
+
+  private void recordCheck(VnodeRange vnodes, boolean isHostUnreachable) {
+    unreachableHostVnodes.set(vnodes.start(), vnodes.end(), isHostUnreachable);
+    uncheckedVnodes.clear(vnodes.start(), vnodes.end());
   }
 
   /** Returns the stored bytes from the log's start that a shortage of space can release. */
   long getReleasableEndBytes() {
-    Retention retention = sink.getRetention();
-    long endBytes =
-        Retention.exceedsDefault(log.getSpec())
-            ? retention.getReleasableEndBytes()
-            : retention.getReleasedBytes();
-    if (!hasProvisionalConfirmation()) {
-      return endBytes;
-    }
-    long dueMillis =
-        Collections.min(provisionalTimesMillis.values())
-            - Retention.getGuaranteedDuration(log.getSpec()).toMillis();
-    return Math.max(endBytes, retention.findSnapshotEndBytes(dueMillis));
+    return Retention.exceedsDefault(log.getSpec())
+        ? sink.getRetention().getReleasableEndBytes()
+        : sink.getRetention().getReleasedBytes();
   }
 
   /** Returns whether {@code vnodes} have been confirmed since the clock's last step. */
@@ -160,8 +161,7 @@ final class RetentionController {
    */
   void releaseEarly(long targetReleasedBytes, Runnable onRelease) {
     long releasedBytes = sink.getRetention().getReleasedBytes();
-    if (releasedBytes < targetReleasedBytes
-        && (Retention.exceedsDefault(log.getSpec()) || hasProvisionalConfirmation())) {
+    if (releasedBytes < targetReleasedBytes && Retention.exceedsDefault(log.getSpec())) {
       submitStep(AdvanceRetention.newBuilder().setTargetReleasedBytes(targetReleasedBytes))
           .thenRun(
               () -> {
@@ -185,11 +185,7 @@ final class RetentionController {
         .setReleaseEmptyEpochs(true)
         .setGeneration(sink.getReaders().getGeneration().value())
         .setElapsedMs(measureElapsedMillis());
-    Map<VnodeRange, Long> timesMillis = new LinkedHashMap<>(confirmedTimesMillis);
-    if (step.getTargetReleasedBytes() > 0) {
-      provisionalTimesMillis.forEach((vnodes, time) -> timesMillis.merge(vnodes, time, Math::max));
-    }
-    timesMillis.forEach(
+    confirmedTimesMillis.forEach(
         (vnodes, timeMillis) -> {
           if (timeMillis >= suspensionEndMillis) {
             step.addConfirmationsBuilder()

@@ -1,10 +1,10 @@
 package io.epochlog.connector.postgres;
 
-import io.epochlog.client.connector.SinkException;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochlog.client.connector.SinkException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -97,7 +97,11 @@ final class ConnectionMonitor {
   private void runChecks(PostgresOptions options) {
     while (continueRunning()) {
       if (!listBlockedOperations().isEmpty()) {
-        try (Connection probe = PostgresConnections.openConnection(url, PostgresConnections.buildProbeProperties(options.loadCredentials(), PROBE_TIMEOUT_SECONDS))) {
+        try (Connection probe =
+            PostgresConnections.openConnection(
+                url,
+                PostgresConnections.buildProbeProperties(
+                    options.loadCredentials(), PROBE_TIMEOUT_SECONDS))) {
           probeWhileBlocked(probe);
         } catch (SQLException | SinkException | RuntimeException e) {
           LOG.debug("the probe failed, so the blocked connections keep their timeouts", e);

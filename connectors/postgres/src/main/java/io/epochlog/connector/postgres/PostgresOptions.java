@@ -1,8 +1,5 @@
 package io.epochlog.connector.postgres;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SecretVariable;
@@ -12,7 +9,10 @@ import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -62,7 +62,11 @@ record PostgresOptions(
           + " environment variable that holds the password in \"password_env\"";
 
   /** What the sinks of one process have in common if they may share probes. */
-  record Login(String url, @Nullable String user, @Nullable SecretVariable passwordVariable, @Nullable Path passwordFile) {}
+  record Login(
+      String url,
+      @Nullable String user,
+      @Nullable SecretVariable passwordVariable,
+      @Nullable Path passwordFile) {}
 
   static PostgresOptions parse(ConnectorOptions options, Schema schema) {
     if (options.toSpec().getOptionsList().stream().anyMatch(o -> o.getKey().equals("password"))) {
@@ -124,7 +128,9 @@ record PostgresOptions(
     return properties;
   }
 
-  /** Returns the credentials for a probe, which are {@code previous} while the file is unreadable. */
+  /**
+   * Returns the credentials for a probe, which are {@code previous} while the file is unreadable.
+   */
   Properties reloadLogin(Properties previous) {
     try {
       return loadCredentials();

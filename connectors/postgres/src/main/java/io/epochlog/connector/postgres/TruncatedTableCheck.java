@@ -1,7 +1,7 @@
 package io.epochlog.connector.postgres;
 
-import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.ProgressStore;

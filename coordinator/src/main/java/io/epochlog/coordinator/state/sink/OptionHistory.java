@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.state.sink;
 
-import java.util.TreeSet;
-import java.util.Set;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.FormerOptionsRecord;
@@ -15,6 +13,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**

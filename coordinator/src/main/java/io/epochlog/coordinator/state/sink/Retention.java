@@ -102,6 +102,15 @@ public final class Retention {
     return committed.getCounters().getTotalRows() - released.getCounters().getTotalRows();
   }
 
+  /** Returns whether no replicated confirmation follows the commit of some retained row. */
+  public boolean hasUnconfirmedRows() {
+    return getRetainedRowCount() > 0
+        && (snapshots.isEmpty()
+            || Longs.min(confirmedTimesMillis) < snapshots.getLast().getTimeMs()
+            || decodeSnapshot(snapshots.getLast()).getCounters().getTotalRows()
+                < committed.getCounters().getTotalRows());
+  }
+
   /** Returns the stored bytes from the start of the log to the released positions. */
   public long getReleasedBytes() {
     return released.getCounters().getTotalBytes();
@@ -121,7 +130,7 @@ public final class Retention {
   }
 
   /** Returns the stored bytes from the log's start to the newest snapshot by {@code dueMillis}. */
-  public long findSnapshotEndBytes(long dueMillis) {
+  private long findSnapshotEndBytes(long dueMillis) {
     return snapshots.reversed().stream()
         .filter(snapshot -> snapshot.getTimeMs() <= dueMillis)
         .findFirst()
