@@ -8,7 +8,15 @@
 
 **Fix.** It looks again just before that checkpoint is prepared.
 
-**Limit.** A file that appears after that second look is still missed. The log and the file system share no transaction, so closing that gap needs a way to fence the other job manager.
+**Limit.** A file that appears after that second look is still missed. The log and the file system share no transaction, so closing that gap needs a way to fence the other job manager. Without one, the second job sees the same log and the same files as after an ordinary cancellation, which it must accept. These fences were rejected by reasoning:
+
+| Fence | Problem |
+|---|---|
+| An empty `_metadata` file | Flink can finish the file with a rename, which replaces it. Tools would take it for the newest checkpoint. |
+| A directory of that name | It does not block a write to an object store. With a fixed job id, it blocks the second job's own checkpoint of that number. |
+| Committing both checkpoints | The second job may have read the same input, so rows would double. |
+
+The expected failure is `CheckpointOwnershipTest.restoresACheckpointThatIsStoredAfterAnotherRunHasCheckedItsLocation`.
 
 **Cost.** One more file system call for each such location, once.
 

@@ -10,8 +10,10 @@
 
 **Rejected.** Comparing values without a TTL too. A late retraction with `CURRENT_TIMESTAMP` can equal the current row, and the count is exact there.
 
-**Open.** A key that returns as an `UPDATE_AFTER` or behind a join, with its expired values or a nondeterministic column, has the changelog of a move between ranks. It is a known issue.
+**Second fix.** A Top-N emits a move and its late retraction in one call, so with aligned checkpoints both precede the same barrier. If the Top-N is the last stateful operator, an ambiguous retraction is therefore late only if its key was replaced since the last barrier.
+
+**Open.** A key that returns as an `UPDATE_AFTER`, with its expired values or a nondeterministic column, and leaves before the next barrier, has the changelog of a move between ranks. Both are `-U(x) +U(k) -U(k) +U(y)`: either `k` displaces `x` and is displaced by `y`, or `x` is deleted and the others move up. Only the boundary of the Top-N's call separates them, and no operator after it sees that. Behind a join, or with unaligned checkpoints, the barrier proves nothing.
 
 **Cost.** A replaced row stays in the state until a retraction of its key. Not measured.
 
-**Test.** `SqlRetractionIT.topNWithStateTtlDeletesAKeyThatWasInsertedAgain`.
+**Test.** `SqlRetractionIT.topNWithStateTtlDeletesAKeyThatWasInsertedAgain`, `topNWithStateTtlRemovesAKeyThatReturnedBeforeTheLastCheckpoint`, and the expected failure `topNWithStateTtlRemovesAKeyThatReturnedSinceTheLastCheckpoint`.

@@ -211,6 +211,23 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
     assertRows(3, 0);
   }
 
+  /** The same requests come from a successor of a job that never stores that checkpoint. */
+  @Test
+  void restoresACheckpointThatIsStoredAfterAnotherRunHasCheckedItsLocation() {
+    ExternalCheckpoint.Builder firstStart = fetchStart(FIRST_RUN).toBuilder();
+    firstStart.getSenderBuilder().addLocationsBuilder().setEpoch(1).setName("chk-1");
+    ExternalCheckpoint storedLate = prepareAndClose(FIRST_RUN, firstStart.build(), 5);
+    ExternalCheckpoint.Builder secondStart = fetchStart(SECOND_RUN).toBuilder();
+    secondStart.getSenderBuilder().addCheckedLocations("chk-1");
+    commitCheckpoint(prepareAndClose(SECOND_RUN, secondStart.build(), 2));
+
+    ExpectedFailure.assertFailsWith(
+        "the checkpoint for epoch 1 is not in the history",
+        () -> commitCheckpoint(markStored(storedLate, FIRST_RUN)));
+
+    assertRows(2, 0);
+  }
+
   @Test
   void storedSuccessorCanBeGivenUp() {
     ExternalCheckpoint restored = markStored(commitAndPrepareSuccessor(), SECOND_RUN);

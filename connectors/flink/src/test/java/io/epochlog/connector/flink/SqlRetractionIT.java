@@ -61,6 +61,11 @@ class SqlRetractionIT {
         SELECT id, total, id_rank FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY total DESC) AS id_rank
           FROM changes WHERE id < 0) WHERE id_rank <= 3
         """;
+  private static final String TOP_N_BY_FEES =
+      """
+        SELECT id, total, id_rank FROM (SELECT *,
+          ROW_NUMBER() OVER (PARTITION BY fees ORDER BY total DESC) AS id_rank FROM changes) WHERE id_rank <= 2
+        """;
   private static final String START_WITHOUT_STATE = ", 'sink.start-without-state' = 'true'";
   private static final int END_OF_INPUT = Integer.MAX_VALUE;
 
@@ -188,6 +193,30 @@ class SqlRetractionIT {
   }
 
   @Test
+  void topNWithStateTtlRemovesAKeyThatReturnedBeforeTheLastCheckpoint() throws Exception {
+    prepareReturnOfExpiredKey();
+
+    runAndStop(COLUMNS, TOP_N_BY_FEES, changes.size() - 1);
+    runToEnd(COLUMNS, "", TOP_N_BY_FEES);
+
+    assertThat(readCurrentRows())
+        .containsExactlyInAnyOrder("[9, 50, 1]", "[8, 60, 1]", "[3, 20, 2]");
+  }
+
+  @Test
+  void topNWithStateTtlRemovesAKeyThatReturnedSinceTheLastCheckpoint() throws Exception {
+    prepareReturnOfExpiredKey();
+    configuration.removeKey("execution.checkpointing.interval");
+
+    runToEnd(COLUMNS, "", TOP_N_BY_FEES);
+
+    List<String> rows = readCurrentRows();
+    assertThat(rows).contains("[9, 50, 1]", "[8, 60, 1]", "[3, 20, 2]");
+    ExpectedFailure.assertFailsWith(
+        "[1, 10, 2]", () -> assertThat(rows).filteredOn(row -> row.startsWith("[1,")).isEmpty());
+  }
+
+  @Test
   void secondRunRetractsTheRowsOfTheFirst() throws Exception {
     changes = List.of("-D[9, 0, 0]", "+I[1, 10, 0]", "+I[2, 20, 0]");
     runToEnd(COLUMNS, "", COPY);
@@ -265,6 +294,23 @@ class SqlRetractionIT {
     }
 
     assertThat(readCurrentRows()).containsExactly("[1, 15, 0]");
+  }
+
+  /**
+   * Key 1 returns at its former rank, and the last row displaces it. The second partition of the
+   * Top-N stands for the first after its expiry, so the test does not wait for a TTL.
+   */
+  private void prepareReturnOfExpiredKey() {
+    configuration.setString("table.exec.state.ttl", "1h");
+    configuration.setString("table.exec.sink.upsert-materialize", "NONE");
+    configuration.setString("parallelism.default", "1");
+    setInserts(
+        "+I[9, 50, 0]",
+        "+I[1, 10, 0]",
+        "+I[8, 60, 1]",
+        "+I[2, 5, 1]",
+        "+I[1, 10, 1]",
+        "+I[3, 20, 1]");
   }
 
   private void setInserts(String... inserts) {

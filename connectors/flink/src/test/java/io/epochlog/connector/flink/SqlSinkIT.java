@@ -13,6 +13,7 @@ import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.PlanReference;
+import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
@@ -83,13 +84,30 @@ class SqlSinkIT {
     assertThat(totalsById).isEqualTo(Map.of(3L, 34L, 4L, 34L, 5L, 33L));
   }
 
-  @Test
-  void filteredAggregationDeletesKeysWithTheOption() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        COUNTS + " HAVING COUNT(*) < 34",
+        "SELECT * FROM (" + COUNTS + ") WHERE 3 * total <= (SELECT COUNT(*) FROM events)"
+      })
+  void filteredAggregationDeletesKeys(String query) throws Exception {
     submitJob(UPSERT);
 
-    createTable(KEYED_COLUMNS, ", 'sink.delete-on-update-timeout' = 'true'")
-        .executeSql("INSERT INTO totals " + COUNTS + " HAVING COUNT(*) < 34")
-        .await();
+    createTable(KEYED_COLUMNS, "").executeSql("INSERT INTO totals " + query).await();
+
+    assertTable(2033L);
+  }
+
+  /** A source may stall between the halves of an update. */
+  @Test
+  void filteredChangelogDeletesKeysOnlyWithTheOption() throws Exception {
+    configuration.setString("restart-strategy.type", "none");
+    submitJob(UPSERT);
+    assertThatThrownBy(() -> insertFilteredChangelog(""))
+        .hasStackTraceContaining("sink.delete-on-update-timeout");
+
+    submitJob(UPSERT);
+    insertFilteredChangelog(", 'sink.delete-on-update-timeout' = 'true'");
 
     assertTable(2033L);
   }
@@ -193,6 +211,20 @@ class SqlSinkIT {
                 assertThatThrownBy(
                         () -> createTable(columns, "").explainSql("INSERT INTO totals " + COUNTS))
                     .hasStackTraceContaining(message));
+  }
+
+  private void insertFilteredChangelog(String options) throws Exception {
+    StreamTableEnvironment tables = createTable(KEYED_COLUMNS, options);
+    tables.createTemporaryView(
+        "changes",
+        tables.fromChangelogStream(
+            tables.toChangelogStream(tables.sqlQuery(COUNTS)),
+            Schema.newBuilder()
+                .column("id", "BIGINT NOT NULL")
+                .column("total", "BIGINT")
+                .primaryKey("id")
+                .build()));
+    tables.executeSql("INSERT INTO totals SELECT * FROM changes WHERE total < 34").await();
   }
 
   private void runStoredPlan(String options) throws Exception {

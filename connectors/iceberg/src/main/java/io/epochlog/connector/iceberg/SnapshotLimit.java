@@ -9,7 +9,7 @@ import java.util.Optional;
 /** Stops sinks before their tables have grown enough to end the worker with all its jobs. */
 final class SnapshotLimit {
   /** A commit parses, holds and writes them all. At 5 KiB for each, a worker's heap was full. */
-  private static final long HEAP_BYTES_PER_SNAPSHOT = 8 << 10;
+  static final long HEAP_BYTES_PER_SNAPSHOT = 8 << 10;
 
   /** A stopped sink keeps loading its table, so its count must outlast its connection. */
   private static final Duration COUNT_LIFETIME = Duration.ofMinutes(2);

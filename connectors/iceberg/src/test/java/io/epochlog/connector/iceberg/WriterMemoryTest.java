@@ -108,6 +108,10 @@ class WriterMemoryTest {
       baselineBytes = measureHeap();
       fixture.openDriver(TableFixture.SCHEMA).getConnection().setMemoryLimit(limitBytes);
       long retainedBytes = measureHeap() - baselineBytes;
+      // The stop at too many snapshots relies on this bound.
+      assertThat(retainedBytes)
+          .as("heap of 30,000 snapshots")
+          .isLessThan(30_000 * SnapshotLimit.HEAP_BYTES_PER_SNAPSHOT / 2);
       ExpectedFailure.assertFailsWith(
           "heap of the committing sink task",
           () ->

@@ -92,8 +92,7 @@ final class EpochlogTableSink implements DynamicTableSink {
               .formatted(options.get(EpochlogTableFactory.JOB)));
     }
     // Flink must not learn sink.parallelism. It would apply it to an operator of its own, before
-    // the
-    // sink's shuffle, and spread the rows of a key over that operator's subtasks.
+    // the sink's shuffle, and spread the rows of a key over that operator's subtasks.
     return new DataStreamSinkProvider() {
       @Override
       public DataStreamSink<?> consumeDataStream(
@@ -141,22 +140,35 @@ final class EpochlogTableSink implements DynamicTableSink {
     }
     boolean hasStateTtl =
         !input.getExecutionEnvironment().getConfiguration().get(STATE_TTL).isZero();
+    boolean hasAlignedBarriers =
+        !input.getExecutionEnvironment().getCheckpointConfig().isUnalignedCheckpointsEnabled();
+    EpochlogSink<RowData> sink = createSink().withPartitionedInput();
+    if (operators.completesUpdates(hasAlignedBarriers)) {
+      sink =
+          sink.withDeleteOnUpdateTimeout()
+              .withUpdateTimeout(
+                  options.getOptional(EpochlogTableFactory.UPDATE_TIMEOUT).orElse(Duration.ZERO));
+    }
     KeyedStream<RowData, Integer> keyed = input.keyBy(key, Types.INT);
     // The shuffle stays aligned, like that of EpochlogSink, which it replaces.
     ((PartitionTransformation<?>) keyed.getTransformation())
         .getPartitioner()
         .disableUnalignedCheckpoints();
     return keyed
-        .transform("Retraction generator", input.getType(), createGenerator(operators, hasStateTtl))
+        .transform(
+            "Retraction generator",
+            input.getType(),
+            createGenerator(operators, hasStateTtl, hasAlignedBarriers))
         .uid(uid + ": retractions")
         .setParallelism(parallelism)
-        .sinkTo(createSink().withPartitionedInput())
+        .sinkTo(sink)
         .uid(uid)
         .name(uid)
         .setParallelism(parallelism);
   }
 
-  private RetractionGenerator createGenerator(QueryOperators operators, boolean hasStateTtl) {
+  private RetractionGenerator createGenerator(
+      QueryOperators operators, boolean hasStateTtl, boolean hasAlignedBarriers) {
     boolean isStoredPlan = isInsertOnly == null;
     PlanVersion version =
         options
@@ -175,7 +187,8 @@ final class EpochlogTableSink implements DynamicTableSink {
         new GeneratorStart(options, columns, operators, version),
         /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
         /* hasUpdatesAsDeletes= */ operators.hasJoin(),
-        /* canStateExpire= */ hasStateTtl || isStoredPlan);
+        /* canStateExpire= */ hasStateTtl || isStoredPlan,
+        /* completesRankMoves= */ operators.completesRankMoves(hasAlignedBarriers));
   }
 
   private EpochlogSink<RowData> createSink() {

@@ -5,7 +5,9 @@ import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.UnionTransformation;
 
 /**
  * The operators that the planner has put before the sink. Their classes are internal to Flink, but
@@ -16,10 +18,34 @@ import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 record QueryOperators(Transformation<?> last) {
   private static final String MATERIALIZER = "SinkMaterializer";
   private static final String NORMALIZER = "ChangelogNormalize";
+  private static final String RANK = "Rank";
+
+  /** These emit both halves of an update in one call, whatever their input was. */
+  private static final List<String> UPDATE_PRODUCERS =
+      List.of(
+          "GroupAggregate", "GlobalGroupAggregate", "Deduplicate", "SortLimit", NORMALIZER, RANK);
+
+  /** These hold no record beyond a barrier. */
+  private static final List<String> SYNCHRONOUS_OPERATORS =
+      List.of("Calc", "Join", "ConstraintEnforcer", "StreamRecordTimestampInserter");
 
   /** A Top-N may add a key's row at its new rank before it retracts the former one. */
   boolean hasRank() {
-    return hasOperator("Rank");
+    return hasOperator(RANK);
+  }
+
+  /** Returns whether each late retraction of a Top-N precedes the next barrier. */
+  boolean completesRankMoves(boolean hasAlignedBarriers) {
+    // A key that changes its partition is retracted by another subtask of the Top-N.
+    return hasAlignedBarriers && keepsCallsWhole(last, List.of(RANK), hasAlignedBarriers);
+  }
+
+  /**
+   * Returns whether no barrier can lie within an update, so that an {@code UPDATE_BEFORE} without a
+   * successor at a barrier is a removal. A source's updates give no such guarantee.
+   */
+  boolean completesUpdates(boolean hasAlignedBarriers) {
+    return keepsCallsWhole(last, UPDATE_PRODUCERS, hasAlignedBarriers);
   }
 
   /** An outer join sends an update as a delete and an insert. */
@@ -62,6 +88,25 @@ record QueryOperators(Transformation<?> last) {
 
   private boolean hasOperator(String type) {
     return last.getTransitivePredecessors().stream().anyMatch(operator -> hasType(operator, type));
+  }
+
+  /**
+   * Returns whether all records of {@code output} stem from {@code producerTypes}, with no barrier
+   * among those of one call.
+   */
+  private static boolean keepsCallsWhole(
+      Transformation<?> output, List<String> producerTypes, boolean hasAlignedBarriers) {
+    if (producerTypes.stream().anyMatch(type -> hasType(output, type))) {
+      return true;
+    }
+    boolean keepsBarriersInOrder =
+        output instanceof PartitionTransformation
+            ? hasAlignedBarriers
+            : output instanceof UnionTransformation
+                || SYNCHRONOUS_OPERATORS.stream().anyMatch(type -> hasType(output, type));
+    return keepsBarriersInOrder
+        && output.getInputs().stream()
+            .allMatch(input -> keepsCallsWhole(input, producerTypes, hasAlignedBarriers));
   }
 
   private static Stream<Transformation<?>> findLastStatefulOperators(Transformation<?> output) {

@@ -5,10 +5,12 @@ import io.epochlog.connector.flink.LogAddress;
 import io.epochlog.connector.flink.LogLease;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.runtime.state.VoidNamespace;
@@ -47,6 +49,9 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   /** Whether a state TTL may make the query omit the retraction of a replaced row. */
   private final boolean canStateExpire;
 
+  /** Whether each late retraction precedes the next barrier. */
+  private final boolean completesRankMoves;
+
   private transient LogLease log;
   private transient TypeSerializer<RowData> serializer;
   private transient CurrentRows currentRows;
@@ -55,6 +60,9 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   /** In order of arrival. Each waits for its key's next row, but not beyond a barrier. */
   private transient Map<List<Object>, RowData> pendingRetractionsByKey;
 
+  /** The keys with a row that was replaced, before its retraction, since the last barrier. */
+  private transient Set<List<Object>> recentlyReplacedKeys;
+
   RetractionGenerator(
       LogAddress address,
       TableKey key,
@@ -62,7 +70,8 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
       GeneratorStart start,
       boolean hasLateRetractions,
       boolean hasUpdatesAsDeletes,
-      boolean canStateExpire) {
+      boolean canStateExpire,
+      boolean completesRankMoves) {
     this.address = address;
     this.key = key;
     this.mapper = mapper;
@@ -70,6 +79,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     this.hasLateRetractions = hasLateRetractions;
     this.hasUpdatesAsDeletes = hasUpdatesAsDeletes;
     this.canStateExpire = canStateExpire;
+    this.completesRankMoves = completesRankMoves;
   }
 
   @Override
@@ -79,6 +89,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     LogClient client = log.getClient();
     serializer = getOperatorConfig().getTypeSerializerIn(0, getUserCodeClassloader());
     pendingRetractionsByKey = new LinkedHashMap<>();
+    recentlyReplacedKeys = new HashSet<>();
     boolean hasKeyedState =
         !getContainingTask()
             .getEnvironment()
@@ -127,6 +138,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   @Override
   public void prepareSnapshotPreBarrier(long checkpointId) {
     emitPendingRetractions(0);
+    recentlyReplacedKeys.clear();
   }
 
   @Override
@@ -146,6 +158,9 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     if (former != null && hasLateRetractions) {
       replacedRows.addAll(former.replacedRows());
       replacedRows.add(former.row());
+      if (canStateExpire && completesRankMoves) {
+        recentlyReplacedKeys.add(key.getValues(former.row()));
+      }
     }
     // A Top-N moves a key to another rank with an UPDATE_AFTER, which a join may make an INSERT.
     boolean mayPrecedeRetraction =
@@ -188,6 +203,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     boolean equalsReplacedRow = entry.replacedRows().contains(values);
     return equalsReplacedRow == entry.row().equals(values)
         ? entry.mayPrecedeRetraction()
+            && (!completesRankMoves || recentlyReplacedKeys.contains(key.getValues(values)))
         : equalsReplacedRow;
   }
 
