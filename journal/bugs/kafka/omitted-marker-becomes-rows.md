@@ -4,11 +4,13 @@
 
 **Cause.** The source took the broker's list of aborted transactions, as Kafka's consumer does, and ignored the producer epochs.
 
-**Fix.** `MarkerCheck` scans the batch headers of each response. Records of two epochs of one producer without a marker or a gap between them stop the partition before the first. `committed_transactions` and `aborted_transactions` state the outcome, which only the producer knows.
+**Fix.** `MarkerCheck` scans the batch headers of each response. Records of two epochs of one producer without a marker between them stop the partition before the first. `committed_transactions` and `aborted_transactions` state the outcome, which only the producer knows.
 
 The evidence can lie in a later response. An omission needs a time without a leader, so the records of an ended leader epoch wait while the fetches run ahead to their marker. Others are passed at once, and their open transactions are saved in the offset, so that an omission of another cause still stops, late.
 
 **An empty successor.** An independent model tester of that fix let the broker refuse the next transaction's record, so only its abort marker followed, and 100 committed records were skipped. A marker now also shows an omission if its producer epoch exceeds the records' by two or more, and a later leader has written it. Kafka 4.0.0 gives a fenced transaction's own marker that epoch (KAFKA-19367), so there a fencing together with a change of leader is a false stop, which `aborted_transactions` ends.
+
+**Compacted topics.** The same tester let the cleaner remove another producer's record between the two transactions, and 100 aborted records were saved, because any gap counted as a removed marker. The cleaner removes a marker only after its records, so a gap now counts only for a transaction whose records were read before. A search for a marker that reaches the partition's end fetches the records again.
 
 **What remains.** A producer of the older protocol keeps its epoch and continues its sequence numbers across transactions. So these two histories leave the same batches, and need different results:
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;
@@ -14,10 +15,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
@@ -158,17 +161,20 @@ public final class TopicAdmin implements AutoCloseable {
     return waitForResult(client.listTopics().names()).contains(name);
   }
 
-  /** Returns by partition the offset below which dead letters are published. */
+  /** Returns by partition the offset below which the dead letters are known to be visible. */
   public Map<Integer, Long> fetchPublishedOffsets() {
     return indexByPartition(
         waitForResult(
             client
                 .listConsumerGroupOffsets(options.deadLetters().id())
-                .partitionsToOffsetAndMetadata()));
+                .partitionsToOffsetAndMetadata()),
+        // Release 0.4.0 has stored no metadata.
+        offset -> Objects.requireNonNullElse(Longs.tryParse(offset.metadata()), offset.offset()));
   }
 
   /**
-   * Like {@link #fetchPublishedOffsets}, but waits for the outcome of a transaction that is ending.
+   * Returns by partition the offset below which the dead letters are committed, with or without
+   * their marker. It waits for the outcome of a transaction that is ending.
    */
   public Map<Integer, Long> fetchStablePublishedOffsets(int partitionCount) throws IOException {
     // The admin client leaves out a partition with an unstable offset, where the consumer retries.
@@ -177,7 +183,8 @@ public final class TopicAdmin implements AutoCloseable {
     try (KafkaConsumer<byte[], byte[]> consumer =
         new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       return indexByPartition(
-          consumer.committed(Set.copyOf(listPartitions(partitionCount)), options.timeout()));
+          consumer.committed(Set.copyOf(listPartitions(partitionCount)), options.timeout()),
+          OffsetAndMetadata::offset);
     }
   }
 
@@ -300,12 +307,13 @@ public final class TopicAdmin implements AutoCloseable {
     client.close(Duration.ZERO);
   }
 
-  private Map<Integer, Long> indexByPartition(Map<TopicPartition, OffsetAndMetadata> offsets) {
+  private Map<Integer, Long> indexByPartition(
+      Map<TopicPartition, OffsetAndMetadata> offsets, ToLongFunction<OffsetAndMetadata> selector) {
     Map<Integer, Long> indexed = new HashMap<>();
     offsets.forEach(
         (partition, offset) -> {
           if (offset != null && partition.topic().equals(options.topic())) {
-            indexed.put(partition.partition(), offset.offset());
+            indexed.put(partition.partition(), selector.applyAsLong(offset));
           }
         });
     return indexed;

@@ -80,7 +80,7 @@ class OmittedMarkerTest {
           job.resumeJob().pollRows(1);
           try (var publisher = sendLetter(letters, transactionalId, "second", 2)) {
             publisher.sendOffsetsToTransaction(
-                Map.of(new TopicPartition(topic.getName(), 0), new OffsetAndMetadata(3)),
+                Map.of(new TopicPartition(topic.getName(), 0), new OffsetAndMetadata(3, "1")),
                 createGroupMetadata(groupId));
             runWithoutLeader(
                 cluster,
@@ -91,7 +91,15 @@ class OmittedMarkerTest {
                 });
           }
           assertThat(findOpenProducer(admin, letters)).isPresent();
+          // A job finishes once its readers see these offsets pass their letters.
+          KafkaOptions parsed = KafkaOptions.parse(options);
+          assertThat(TopicAdmin.runQuery(parsed, TopicAdmin::fetchPublishedOffsets).get(0)).isOne();
           job.runMonitor();
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(
+                  () -> TopicAdmin.runQuery(parsed, TopicAdmin::fetchPublishedOffsets),
+                  Map.of(0, 4L)::equals);
 
           assertThat(letters.readRecords())
               .extracting(ConsumerRecord::value)

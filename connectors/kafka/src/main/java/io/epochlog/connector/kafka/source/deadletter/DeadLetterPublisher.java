@@ -89,7 +89,12 @@ public final class DeadLetterPublisher {
     try (TopicAdmin admin = new TopicAdmin(options)) {
       removePublished(pending, admin.fetchPublishedOffsets());
       if (System.nanoTime() - refreshNanos >= 0 || !pending.stream().allMatch(RangeSet::isEmpty)) {
-        runTransaction(admin, pending);
+        if (runTransaction(admin, pending)) {
+          // This one checks the markers of the first, and lets the readers forget its letters.
+          var _ =
+              runTransaction(
+                  admin, pending.stream().<RangeSet<Long>>map(_ -> TreeRangeSet.create()).toList());
+        }
         refreshNanos = System.nanoTime() + REFRESH_INTERVAL.toNanos();
         checkNoLetterIsLost(pending);
       }
@@ -157,7 +162,12 @@ public final class DeadLetterPublisher {
         .toList();
   }
 
-  private void runTransaction(TopicAdmin admin, List<RangeSet<Long>> pending) throws IOException {
+  /**
+   * Returns whether it has written a letter. Each offset's metadata is the offset before this
+   * transaction, below which all letters have their marker.
+   */
+  private boolean runTransaction(TopicAdmin admin, List<RangeSet<Long>> pending)
+      throws IOException {
     KafkaProducer<byte[], byte[]> producer =
         DeadLetterProducers.createProducer(
             options,
@@ -168,6 +178,7 @@ public final class DeadLetterPublisher {
       producer.initTransactions();
       endPreviousTransaction(pending.size());
       Map<Integer, Long> ends = admin.fetchStablePublishedOffsets(pending.size());
+      Map<Integer, Long> visibleEnds = Map.copyOf(ends);
       removePublished(pending, ends);
       producer.beginTransaction();
       new Batch(producer, pending, ends).sendLetters(admin);
@@ -175,9 +186,11 @@ public final class DeadLetterPublisher {
       ends.forEach(
           (partition, end) ->
               offsets.put(
-                  new TopicPartition(options.topic(), partition), new OffsetAndMetadata(end)));
+                  new TopicPartition(options.topic(), partition),
+                  new OffsetAndMetadata(end, visibleEnds.getOrDefault(partition, 0L).toString())));
       producer.sendOffsetsToTransaction(offsets, createGroupMetadata());
       producer.commitTransaction();
+      return !ends.equals(visibleEnds);
     } finally {
       // The next producer, or the transaction's timeout, aborts an open transaction.
       producer.close(Duration.ZERO);

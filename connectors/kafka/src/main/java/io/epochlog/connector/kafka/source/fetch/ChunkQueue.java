@@ -61,7 +61,7 @@ public final class ChunkQueue {
     stableOffset = fetched.lastStableOffset();
     MarkerCheck earlier = markers;
     if (earlier != null) {
-      markers = earlier.scanBatches(fetched, outcomes);
+      markers = earlier.scanBatches(fetched, getFetchPosition().offset(), outcomes);
     }
   }
 

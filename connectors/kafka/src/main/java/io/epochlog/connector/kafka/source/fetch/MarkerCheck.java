@@ -34,8 +34,12 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
         offset);
   }
 
-  /** Returns the check after those batches of {@code fetched} that follow {@link #endOffset}. */
-  MarkerCheck scanBatches(PartitionData fetched, TransactionOutcomes outcomes) {
+  /**
+   * Returns the check after those batches of {@code fetched} that follow {@link #endOffset}.
+   *
+   * @param decodedOffset the records before it may have been fetched long ago
+   */
+  MarkerCheck scanBatches(PartitionData fetched, long decodedOffset, TransactionOutcomes outcomes) {
     List<OpenTransaction> unmarked = new ArrayList<>();
     Map<Long, OpenTransaction> openByProducer = new LinkedHashMap<>();
     for (OpenTransaction transaction : openTransactions) {
@@ -53,8 +57,8 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
           continue;
         }
         if (batch.baseOffset() > nextOffset) {
-          // Compaction may have removed a marker, after all records of its transaction.
-          openByProducer.clear();
+          // Compaction removes a marker only after all records of its transaction.
+          openByProducer.values().removeIf(open -> open.firstOffset() < decodedOffset);
         }
         if (batch.isControlBatch()) {
           OpenTransaction ended = openByProducer.remove(batch.producerId());

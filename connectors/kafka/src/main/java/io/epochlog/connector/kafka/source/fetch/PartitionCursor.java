@@ -98,6 +98,9 @@ final class PartitionCursor {
     }
     if (!queue.getMarkers().openTransactions().contains(unverifiedTransaction)) {
       unverifiedTransaction = null;
+    } else if (queue.getMarkers().endOffset() == fetched.highWatermark()) {
+      // Compaction has removed the records and their marker during the search.
+      restartMarkerCheck();
     }
     return false;
   }

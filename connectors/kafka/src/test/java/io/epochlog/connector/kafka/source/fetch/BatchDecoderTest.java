@@ -227,7 +227,7 @@ class BatchDecoderTest {
             0,
             /* hasClusterTime= */ false),
         new MarkerCheck(List.of(), 11)
-            .scanBatches(new PartitionData().setRecords(batch), options.outcomes()),
+            .scanBatches(new PartitionData().setRecords(batch), 0, options.outcomes()),
         options);
   }
 }

@@ -25,6 +25,8 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition in which each batch has one offset. Producer 7 uses the protocol of Kafka 4. */
 class MarkerCheckTest {
@@ -173,16 +175,37 @@ class MarkerCheckTest {
     assertThat(readOffsets).containsExactly(2L, 3L);
   }
 
-  @Test
-  void passesAMarkerThatCompactionHasRemoved() {
+  /** The cleaner removes a marker only after all records of its transaction. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void passesAGapAsTheMarkerOnlyOfRecordsThatWereReadBefore(boolean wereRead) {
     addRecord(PRODUCER_ID, 1);
     batches.add(MemoryRecords.EMPTY);
     addRecord(PRODUCER_ID, 2);
+    if (wereRead) {
+      assertThat(fetchRecords(1)).isNull();
+    }
 
-    queue.scanResponse(
-        createResponse(3), KafkaOptions.parse(setup.getOptions()).transactionOutcomes());
+    cursor.scanResponse(createResponse(3));
 
-    assertThat(queue.getMarkers().openTransactions()).noneMatch(OpenTransaction::lacksMarker);
+    assertThat(
+            queue.getMarkers().openTransactions().stream().anyMatch(OpenTransaction::lacksMarker))
+        .isEqualTo(!wereRead);
+  }
+
+  @Test
+  void fetchesRecordsAgainWhoseMarkerWasRemovedDuringTheSearch() {
+    addRecord(PRODUCER_ID, 1);
+    batches.add(MemoryRecords.EMPTY);
+    addRecord(PRODUCER_ID + 1, 0);
+    cursor.markValidated(Optional.of(1));
+    assertThat(fetchRecords(1)).isNull();
+    assertThat(cursor.getRequestOffset()).isOne();
+
+    cursor.scanResponse(createResponse(3).setHighWatermark(3));
+
+    assertThat(cursor.getRequestOffset()).isZero();
+    assertThat(queue.getMarkers().openTransactions()).isEmpty();
   }
 
   private void addUnmarkedTransaction(ControlRecordType nextOutcome) {
