@@ -21,6 +21,7 @@ import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
+import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
@@ -38,6 +39,7 @@ import org.junit.jupiter.api.Timeout;
 class SourceWatermarkIT {
   private static final int FIRST_VNODE = 0;
   private static final int LAST_VNODE = 255;
+  private static final long OTHER_SOURCE_TIME = 1_000_000;
   private static final AtomicLong ROW_COUNT = new AtomicLong();
   private static final AtomicLong LATE_ROW_COUNT = new AtomicLong();
   private static final AtomicLong PASSED_TIME = new AtomicLong();
@@ -76,6 +78,8 @@ class SourceWatermarkIT {
   /** The first subtask has no rows at first, and then needs longer than the second. */
   @Test
   void subtaskThatResumesAfterAnIdleTimeoutHasNoLateRows() throws Exception {
+    configuration.setString("execution.checkpointing.interval", "1000h");
+    configuration.setString("execution.checkpointing.min-pause", "1000h");
     try (LogWriter writer = log.openWriter()) {
       writeRows(writer, LAST_VNODE, 1000, 2000);
       commitEpoch(writer);
@@ -90,6 +94,19 @@ class SourceWatermarkIT {
     job.cancel().get();
 
     assertThat(LATE_ROW_COUNT).hasValue(0);
+  }
+
+  /** The other source has ended, so only this one holds the watermark. */
+  @Test
+  void idleSourceReleasesTheWatermarkOfAnother() throws Exception {
+    try (LogWriter writer = log.openWriter()) {
+      writeRows(writer, LAST_VNODE, 1000);
+      commitEpoch(writer);
+    }
+
+    startJob(STRATEGY.withIdleness(Duration.ofMillis(100)), /* hasOtherSource= */ true);
+    waitUntil(() -> PASSED_TIME.get() == OTHER_SOURCE_TIME);
+    job.cancel().get();
   }
 
   /** The first subtask waits at the order barrier with the lowest watermark. */
@@ -147,11 +164,15 @@ class SourceWatermarkIT {
   }
 
   private void startJob(WatermarkStrategy<Long> strategy) throws Exception {
+    startJob(strategy, /* hasOtherSource= */ false);
+  }
+
+  private void startJob(WatermarkStrategy<Long> strategy, boolean hasOtherSource) throws Exception {
     configuration.setString("pipeline.auto-watermark-interval", "20ms");
     configuration.setString("restart-strategy.type", "none");
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(2, configuration);
-    environment
+    DataStream<Long> times = environment
         .fromSource(
             new EpochlogSource<>(
                 fixture.getConsumerConfigFile(),
@@ -161,7 +182,8 @@ class SourceWatermarkIT {
                 (rows, index) -> rows.getColumn(1).getLong(index)),
             strategy,
             "log")
-        .uid("source")
+        .uid("source");
+    (hasOtherSource ? times.union(environment.fromData(OTHER_SOURCE_TIME)) : times)
         .filter(SourceWatermarkIT::delayRow)
         .keyBy(time -> 0)
         .process(new LatenessCheck())

@@ -48,7 +48,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
       return;
     }
     end.startSubtask(subtask);
-    if (CheckpointsDisabled.appliesTo(context)) {
+    if (!JobProperties.readProperties(context).hasCheckpoints()) {
       context.sendEventToSourceReader(subtask, new CheckpointsDisabled());
     }
     if (isDistributed) {
@@ -111,7 +111,7 @@ final class ProgressEnumerator implements SplitEnumerator<ReadProgress, Progress
     if (watermarks == null) {
       watermarks =
           new WatermarkAgreement(
-              context.currentParallelism(), !CheckpointsDisabled.appliesTo(context));
+              context.currentParallelism(), JobProperties.readProperties(context));
     }
     return watermarks;
   }

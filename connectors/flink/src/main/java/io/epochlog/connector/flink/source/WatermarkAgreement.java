@@ -13,7 +13,7 @@ import java.util.Optional;
  * all are idle. A downstream operator ignores an idle input, and also a reactivated one until that
  * has caught up. So an idle subtask stays active and emits this watermark instead of its own.
  *
- * <p>Only all subtasks together become idle. Afterwards the watermark waits for a checkpoint, whose
+ * <p>Only all subtasks together become idle, and only if another source could profit. Afterwards the watermark waits for a checkpoint, whose
  * barriers follow every subtask's reactivation. Confined to the coordinator's thread.
  */
 final class WatermarkAgreement {
@@ -22,7 +22,7 @@ final class WatermarkAgreement {
       Comparator.comparingLong(Report::watermark).thenComparingLong(Report::epoch);
 
   private final Report[] reports;
-  private final boolean hasCheckpoints;
+  private final boolean canBecomeIdle;
   private final BitSet possiblyIdleSubtasks = new BitSet();
 
   /** The report with the highest watermark that was granted. */
@@ -34,8 +34,8 @@ final class WatermarkAgreement {
   /** The first checkpoint that began after all subtasks were active again. */
   private long resumingCheckpointId = Long.MAX_VALUE;
 
-  WatermarkAgreement(int subtaskCount, boolean hasCheckpoints) {
-    this.hasCheckpoints = hasCheckpoints;
+  WatermarkAgreement(int subtaskCount, JobProperties job) {
+    canBecomeIdle = job.hasOtherSources() && job.hasCheckpoints();
     reports = new Report[subtaskCount];
     Arrays.fill(reports, NO_REPORT);
   }
@@ -54,7 +54,7 @@ final class WatermarkAgreement {
       granted = limit;
     }
     boolean isIdle =
-        hasCheckpoints && lowestActive.isEmpty() && limit.watermark() <= granted.watermark();
+        canBecomeIdle && lowestActive.isEmpty() && limit.watermark() <= granted.watermark();
     if (isIdle) {
       isSuspended = true;
       resumingCheckpointId = Long.MAX_VALUE;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.flink.source;
 
-import java.lang.reflect.Field;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.apache.flink.api.common.eventtime.WatermarkAlignmentParams;
@@ -8,14 +7,14 @@ import org.apache.flink.api.common.eventtime.WatermarkGenerator;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceReaderContext;
 import org.apache.flink.streaming.api.operators.SourceOperator;
-import org.apache.flink.streaming.api.operators.source.SourceOutputWithWatermarks;
 
 /**
  * Puts {@link SubtaskWatermarks} between a job's watermark strategy and Flink, whose interfaces let
- * a source neither see nor delay the strategy's watermarks. Flink 1.20 to 2.3 have these fields.
+ * a source neither see nor delay the strategy's watermarks.
  */
 final class WatermarkHook {
   private static final long DEFAULT_INTERVAL_MILLIS = 200;
+  private static final String GENERATOR_FIELD = "watermarkGenerator";
 
   private WatermarkHook() {}
 
@@ -24,10 +23,10 @@ final class WatermarkHook {
       SourceReaderContext context, ReaderOutput<T> output) {
     try {
       SourceOperator<?, ?> operator =
-          (SourceOperator<?, ?>) findField(context.getClass(), "this$0").get(context);
+          (SourceOperator<?, ?>) PrivateFields.readField(context, "this$0");
       WatermarkAlignmentParams alignment =
           (WatermarkAlignmentParams)
-              findField(SourceOperator.class, "watermarkAlignmentParams").get(operator);
+              PrivateFields.readField(operator, "watermarkAlignmentParams");
       SubtaskWatermarks<T> watermarks =
           replaceGenerator(
               output,
@@ -51,7 +50,7 @@ final class WatermarkHook {
                 DEFAULT_INTERVAL_MILLIS);
       }
       return watermarks;
-    } catch (ReflectiveOperationException | IllegalArgumentException failure) {
+    } catch (ReflectiveOperationException | ClassCastException failure) {
       throw new IllegalStateException(
           "EpochlogSource cannot control the watermarks of this source operator; use Flink 1.20 to 2.3, and do not wrap the reader's context or output",
           failure);
@@ -62,15 +61,9 @@ final class WatermarkHook {
   static <T> SubtaskWatermarks<T> replaceGenerator(
       ReaderOutput<T> output, Function<WatermarkGenerator<T>, SubtaskWatermarks<T>> wrapper)
       throws ReflectiveOperationException {
-    Field field = findField(SourceOutputWithWatermarks.class, "watermarkGenerator");
-    SubtaskWatermarks<T> watermarks = wrapper.apply((WatermarkGenerator<T>) field.get(output));
-    field.set(output, watermarks);
+    SubtaskWatermarks<T> watermarks =
+        wrapper.apply((WatermarkGenerator<T>) PrivateFields.readField(output, GENERATOR_FIELD));
+    PrivateFields.writeField(output, GENERATOR_FIELD, watermarks);
     return watermarks;
-  }
-
-  private static Field findField(Class<?> type, String name) throws NoSuchFieldException {
-    Field field = type.getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
   }
 }
