@@ -172,17 +172,18 @@ class SourceWatermarkIT {
     configuration.setString("restart-strategy.type", "none");
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(2, configuration);
-    DataStream<Long> times = environment
-        .fromSource(
-            new EpochlogSource<>(
-                fixture.getConsumerConfigFile(),
-                jobName,
-                "reader",
-                Types.LONG,
-                (rows, index) -> rows.getColumn(1).getLong(index)),
-            strategy,
-            "log")
-        .uid("source");
+    DataStream<Long> times =
+        environment
+            .fromSource(
+                new EpochlogSource<>(
+                    fixture.getConsumerConfigFile(),
+                    jobName,
+                    "reader",
+                    Types.LONG,
+                    (rows, index) -> rows.getColumn(1).getLong(index)),
+                strategy,
+                "log")
+            .uid("source");
     (hasOtherSource ? times.union(environment.fromData(OTHER_SOURCE_TIME)) : times)
         .filter(SourceWatermarkIT::delayRow)
         .keyBy(time -> 0)

@@ -13,8 +13,9 @@ import java.util.Optional;
  * all are idle. A downstream operator ignores an idle input, and also a reactivated one until that
  * has caught up. So an idle subtask stays active and emits this watermark instead of its own.
  *
- * <p>Only all subtasks together become idle, and only if another source could profit. Afterwards the watermark waits for a checkpoint, whose
- * barriers follow every subtask's reactivation. Confined to the coordinator's thread.
+ * <p>Only all subtasks together become idle, and only if another source could profit. Afterwards
+ * the watermark waits for a checkpoint, whose barriers follow every subtask's reactivation.
+ * Confined to the coordinator's thread.
  */
 final class WatermarkAgreement {
   private static final Report NO_REPORT = new Report(Long.MIN_VALUE, -1, false, false, false);

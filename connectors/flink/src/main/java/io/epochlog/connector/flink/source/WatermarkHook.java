@@ -25,8 +25,7 @@ final class WatermarkHook {
       SourceOperator<?, ?> operator =
           (SourceOperator<?, ?>) PrivateFields.readField(context, "this$0");
       WatermarkAlignmentParams alignment =
-          (WatermarkAlignmentParams)
-              PrivateFields.readField(operator, "watermarkAlignmentParams");
+          (WatermarkAlignmentParams) PrivateFields.readField(operator, "watermarkAlignmentParams");
       SubtaskWatermarks<T> watermarks =
           replaceGenerator(
               output,

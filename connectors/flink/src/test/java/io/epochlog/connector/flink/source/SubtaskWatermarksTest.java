@@ -155,7 +155,9 @@ class SubtaskWatermarksTest {
 
     Job(int subtaskCount, OptionalLong maxDriftMillis, boolean hasCheckpoints)
         throws ReflectiveOperationException {
-      agreement = new WatermarkAgreement(subtaskCount, new JobProperties(hasCheckpoints, /* hasOtherSources= */ true));
+      agreement =
+          new WatermarkAgreement(
+              subtaskCount, new JobProperties(hasCheckpoints, /* hasOtherSources= */ true));
       valve = new StatusWatermarkValve(subtaskCount);
       for (int index = 0; index < subtaskCount; index++) {
         subtasks.add(new Subtask(this, index, subtaskCount > 1, maxDriftMillis));
