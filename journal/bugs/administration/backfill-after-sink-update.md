@@ -10,6 +10,8 @@
 
 **Rejected.** The right offsets do not exist: a sink changes its table at truncation points, which have no source offsets.
 
-**Cost.** A sink whose database has moved by a dump and `sink update` gets no advice, although its start still holds. The guard accepts that range.
+**A regression.** An independent model tester of the runbook moved a sink to another server, and got no offsets where 0.4.0 gave the right ones. A claim on another system, in a table of the same name, now counts as the same table, because it needs the copied progress.
 
-**Test.** `BackfillIT.namesTheRangeOfTheTableAsItIsNow`, before and after the claim, and `namesTheRangeOfARenamedTable`.
+**Cost.** A table that has moved to another database of the same server gets no advice, although its start still holds. The guard accepts that range.
+
+**Test.** `BackfillIT.namesTheRangeOfTheTableAsItIsNow`, before and after the claim, `namesTheRangeOfARenamedTable` and `namesTheRangeOfATableThatHasMovedToAnotherServer`.

@@ -1,6 +1,7 @@
 package io.epochlog.jobs;
 
 import com.google.common.collect.Sets;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.client.ownership.SharingRules.OtherWriter;
 import io.epochlog.core.schema.Column;
@@ -13,6 +14,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -124,8 +126,29 @@ record BackfillRules(SharingRules rules, OtherWriter other, JobSpec job, SinkSpe
   private boolean haveSameTables(TargetSearch search, TargetRecord first, TargetRecord second) {
     JobSpec spec = other.job().getSpec();
     return (search.hasTableIds(first) && search.hasTableIds(second))
+        || hasMoved(first, second)
         || SinkTargets.identifyTargets(rules.connectors(), spec, first.getSpec())
             .equals(SinkTargets.identifyTargets(rules.connectors(), spec, second.getSpec()));
+  }
+
+  /**
+   * Returns whether a sink has continued in a table of the same name on another system. Its claim
+   * there needed its progress, which is copied only together with the table.
+   */
+  private static boolean hasMoved(TargetRecord first, TargetRecord second) {
+    return first.getSinkId().equals(second.getSinkId())
+        && first.getTableIdsCount() > 0
+        && second.getTableIdsCount() > 0
+        && Collections.disjoint(listSystemIds(first), listSystemIds(second))
+        && listTableNames(first).equals(listTableNames(second));
+  }
+
+  private static List<String> listSystemIds(TargetRecord target) {
+    return target.getTableIdsList().stream().map(id -> id.substring(0, id.indexOf('/'))).toList();
+  }
+
+  private static List<String> listTableNames(TargetRecord target) {
+    return new ConnectorOptions(target.getSpec().getConnector()).getList("table");
   }
 
   /** Says what the sink would replace if it got a key's older rows after its newer ones. */

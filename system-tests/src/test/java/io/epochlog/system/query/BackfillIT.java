@@ -77,13 +77,32 @@ class BackfillIT {
   void namesTheRangeOfARenamedTable() throws Exception {
     startJob();
     addSink(formatSink("counts", "counts", COUNT_QUERY));
+    String expectedRange = "needs end_offsets: [2], and start_offsets: [1] in place of start";
     String renamed = formatSink("counts", "renamed", COUNT_QUERY);
     cluster.runCommand("sink", "pause", JOB_NAME, "counts");
     postgres.executeSql("ALTER TABLE counts RENAME TO renamed");
     cluster.runCommand("sink", "update", JOB_NAME, writeFile(renamed));
 
-    assertThat(submitRefusedJob(LATEST, renamed))
-        .contains("needs end_offsets: [2], and start_offsets: [1] in place of start");
+    assertThat(submitRefusedJob(LATEST, renamed)).contains(expectedRange);
+  }
+
+  @Test
+  void namesTheRangeOfATableThatHasMovedToAnotherServer() throws Exception {
+    startJob();
+    String counts = formatSink("counts", "counts", COUNT_QUERY);
+    addSink(counts);
+    try (PostgresServer destination = PostgresServer.startNew()) {
+      String moved = counts.replace(postgres.getUrl(), destination.getUrl());
+      cluster.runCommand("sink", "pause", JOB_NAME, "counts");
+      destination.restoreTables(postgres.dumpTables("counts", "epochlog_progress*"));
+      cluster.runCommand("sink", "update", JOB_NAME, writeFile(moved));
+      cluster.runCommand("sink", "resume", JOB_NAME, "counts");
+      cluster.runCommand("sink", "rewind", JOB_NAME, "counts");
+      saveRow();
+
+      assertThat(submitRefusedJob(LATEST, moved))
+          .contains("needs end_offsets: [2], and start_offsets: [1] in place of start");
+    }
   }
 
   @Test
