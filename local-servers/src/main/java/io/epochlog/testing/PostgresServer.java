@@ -186,7 +186,8 @@ public final class PostgresServer implements AutoCloseable {
   /** Drops the tables of {@code dump}, and restores them from it. */
   public void restoreTables(Path dump) throws IOException {
     runProgram(
-        "pg_restore", listClientArguments("--clean", "--if-exists", "--single-transaction", dump.toString()));
+        "pg_restore",
+        listClientArguments("--clean", "--if-exists", "--single-transaction", dump.toString()));
   }
 
   private List<String> listClientArguments(String... arguments) {

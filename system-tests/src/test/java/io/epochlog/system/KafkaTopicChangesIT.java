@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.PostgresServer;
@@ -351,6 +352,36 @@ class KafkaTopicChangesIT {
       await("the final offset")
           .atMost(Duration.ofMinutes(1))
           .until(() -> topic.fetchGroupOffsets("tools").equals(Map.of(0, 2001L)));
+    }
+  }
+
+  @Test
+  void shardsATableWhoseRowsAllFollowAPartitionIncrease() throws Exception {
+    try (KafkaTopic topic = new KafkaTopic(kafka, 1)) {
+      cluster.runCommand("job", "submit", writeJob("grown", topic, "", "mode: append"));
+      topic.addPartitions(2);
+      cluster.runCommand(
+          "job", "update", writeJob("grown", topic, ", partitions: 2", "mode: append"));
+      String sink = formatSink("sums", "mode: increment");
+      Path sinkFile = Files.writeString(cluster.getDirectory().resolve("sums.yaml"), sink);
+      cluster.runCommand("sink", "add", "grown", sinkFile.toString(), "--from", "latest");
+      sendVersion(topic, 1);
+      waitForJob("grown", job -> job.getSavedRows() == KEY_COUNT && job.getBacklogRows() == 0);
+      postgres.executeSql("CREATE DATABASE second_shard");
+      Files.writeString(
+          sinkFile,
+          sink.replace(
+              "\"%s\"".formatted(postgres.getUrl()),
+              "['%s', '%s']".formatted(postgres.getUrl(), postgres.getUrl("second_shard"))));
+
+      String errors =
+          cluster
+              .tryCommand("sink", "add", "grown", sinkFile.toString(), "--replace", "sums")
+              .errors();
+
+      ExpectedFailure.assertFailsWith(
+          "may have changed their vnodes, as they do at a partition increase",
+          () -> assertThat(errors).contains("--rows-moved"));
     }
   }
 
