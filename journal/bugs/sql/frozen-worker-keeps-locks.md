@@ -10,7 +10,7 @@ A claim ended only sessions with an earlier `backend_start`. A default role sees
 
 ## Fix
 
-The eviction and the probe run as the login role. A lower generation is ended whatever its age. A session of the same name is spared only if it provably started later. Sessions of another user, as after `sink update`, are ended if the login may do so; if it may not, the server allows no remedy, and status reports the lock.
+The eviction and the probe run as the login role. A lower generation is ended whatever its age. A session of the same name is spared only if it provably started later. Sessions of another user, as after `sink update`, are ended if the login may do so. If it may not, the sink takes that user's options from the job catalog, and ends them over one more connection as that user. If that login is disabled too, the server allows no remedy, and status reports the lock.
 
 ## Cost
 
@@ -18,4 +18,4 @@ Behind a pooler, a late claim can end its successor's session, which then reconn
 
 ## Test
 
-`PostgresSessionTest.endsFrozenSession*`; `endsFrozenSessionOfAUserThatItMayNotSignal` is an expected failure.
+`PostgresSessionTest.endsFrozenSession*`

@@ -4,12 +4,12 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochlog.client.connector.SinkException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -84,26 +84,24 @@ final class ConnectionMonitor {
   /**
    * Watches {@code socket} until it is closed.
    *
-   * @param options those with whose credentials the probe logs in
+   * @param credentials the properties with which the probe logs in
    */
-  synchronized void addSocket(TrackedSocket socket, Client client, PostgresOptions options) {
+  synchronized void addSocket(TrackedSocket socket, Client client, Properties credentials) {
     entries.add(new Entry(socket, client));
     if (!running) {
-      Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(options));
+      Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(credentials));
       running = true;
     }
   }
 
-  private void runChecks(PostgresOptions options) {
+  private void runChecks(Properties credentials) {
+    Properties properties =
+        PostgresConnections.buildProbeProperties(credentials, PROBE_TIMEOUT_SECONDS);
     while (continueRunning()) {
       if (!listBlockedOperations().isEmpty()) {
-        try (Connection probe =
-            PostgresConnections.openConnection(
-                url,
-                PostgresConnections.buildProbeProperties(
-                    options.loadCredentials(), PROBE_TIMEOUT_SECONDS))) {
+        try (Connection probe = PostgresConnections.openConnection(url, properties)) {
           probeWhileBlocked(probe);
-        } catch (SQLException | SinkException | RuntimeException e) {
+        } catch (SQLException | RuntimeException e) {
           LOG.debug("the probe failed, so the blocked connections keep their timeouts", e);
           closeReplacedSockets();
         }

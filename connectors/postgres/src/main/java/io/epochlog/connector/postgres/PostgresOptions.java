@@ -9,10 +9,7 @@ import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -28,7 +25,6 @@ import org.postgresql.PGProperty;
  *
  * @param urls one JDBC URL per shard
  * @param passwordVariable the worker's environment variable that holds the password
- * @param passwordFile the worker's file whose first line is the password. It is read at each login.
  * @param timeout how long the server may leave one network read or write unanswered
  * @param lockTimeout how long a statement waits for a lock before the reader claims again
  */
@@ -36,7 +32,6 @@ record PostgresOptions(
     List<String> urls,
     @Nullable String user,
     @Nullable SecretVariable passwordVariable,
-    @Nullable Path passwordFile,
     int maxConnections,
     Duration timeout,
     Duration lockTimeout,
@@ -62,11 +57,7 @@ record PostgresOptions(
           + " environment variable that holds the password in \"password_env\"";
 
   /** What the sinks of one process have in common if they may share probes. */
-  record Login(
-      String url,
-      @Nullable String user,
-      @Nullable SecretVariable passwordVariable,
-      @Nullable Path passwordFile) {}
+  record Login(String url, @Nullable String user, @Nullable SecretVariable passwordVariable) {}
 
   static PostgresOptions parse(ConnectorOptions options, Schema schema) {
     if (options.toSpec().getOptionsList().stream().anyMatch(o -> o.getKey().equals("password"))) {
@@ -75,18 +66,10 @@ record PostgresOptions(
     List<String> urls = parseUrls(options);
     SqlSinkOptions sql = SqlSinkOptions.parse(options, schema, urls.size());
     validateNames(sql);
-    SecretVariable passwordVariable = options.findSecretVariable("password_env").orElse(null);
-    Path passwordFile =
-        options.findString("password_file").map(_ -> options.getPath("password_file")).orElse(null);
-    if (passwordVariable != null && passwordFile != null) {
-      throw new InvalidOptionException(
-          "password_file", "set only one of password_env and password_file");
-    }
     return new PostgresOptions(
         urls,
         options.findString("user").orElse(null),
-        passwordVariable,
-        passwordFile,
+        options.findSecretVariable("password_env").orElse(null),
         (int)
             options.getLong(
                 "max_connections",
@@ -107,11 +90,16 @@ record PostgresOptions(
   }
 
   Login getLogin(String url) {
-    return new Login(url, user, passwordVariable, passwordFile);
+    return new Login(url, user, passwordVariable);
   }
 
-  /** Returns the user, and the password from this process's environment or from its file. */
+  /** Returns the user, and the password from this process's environment. */
   Properties loadCredentials() throws SinkException {
+    return loadCredentials(user, passwordVariable);
+  }
+
+  static Properties loadCredentials(
+      @Nullable String user, @Nullable SecretVariable passwordVariable) throws SinkException {
     Properties properties = new Properties();
     PGProperty.USER.set(properties, user);
     if (passwordVariable != null) {
@@ -122,34 +110,7 @@ record PostgresOptions(
       }
       PGProperty.PASSWORD.set(properties, password.get());
     }
-    if (passwordFile != null) {
-      PGProperty.PASSWORD.set(properties, readPassword(passwordFile));
-    }
     return properties;
-  }
-
-  /**
-   * Returns the credentials for a probe, which are {@code previous} while the file is unreadable.
-   */
-  Properties reloadLogin(Properties previous) {
-    try {
-      return loadCredentials();
-    } catch (SinkException _) {
-      return previous;
-    }
-  }
-
-  /** The error omits the path, because a user may have typed the password in its place. */
-  private static String readPassword(Path file) throws SinkException {
-    try {
-      return Files.readString(file).lines().findFirst().orElse("");
-    } catch (IOException e) {
-      throw new SinkException(
-          SinkException.Kind.RETRYABLE,
-          "this process cannot read the file that password_file names (%s)"
-              .formatted(e.getClass().getSimpleName()),
-          null);
-    }
   }
 
   /** No message repeats {@code text}, which may hold a password. */

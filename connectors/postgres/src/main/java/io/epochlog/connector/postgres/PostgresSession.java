@@ -47,12 +47,9 @@ import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A connection to one PostgreSQL shard. */
 final class PostgresSession implements SqlSession {
-  private static final Logger LOG = LoggerFactory.getLogger(PostgresSession.class);
 
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final String DEADLOCK_STATE = "40P01";
@@ -141,7 +138,7 @@ final class PostgresSession implements SqlSession {
     Consumer<TrackedSocket> listener =
         socket -> {
           socketGuard.setSocket(socket);
-          ConnectionMonitor.getMonitor(hostUrl, options).addSocket(socket, client, options);
+          ConnectionMonitor.getMonitor(hostUrl, options).addSocket(socket, client, credentials);
         };
     PrimaryServer connected =
         ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
@@ -214,6 +211,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public String getStorageClause() {
     return options.sql().mode() == WriteMode.INCREMENT ? " WITH (fillfactor = 45)" : "";
+  }
+
+  @Override
+  public Optional<String> buildReplicaIdentitySql(TableName table) {
+    return Optional.of("ALTER TABLE %s REPLICA IDENTITY FULL".formatted(table));
   }
 
   @Override
@@ -347,8 +349,8 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean hasOtherPrimary() {
-    PrimaryServer primary = server;
-    return primary != null && hosts.hasOtherPrimary(primary, options.reloadLogin(credentials));
+    PrimaryServer connected = server;
+    return connected != null && hosts.hasOtherPrimary(connected, credentials);
   }
 
   @Override
@@ -390,7 +392,7 @@ final class PostgresSession implements SqlSession {
   public void evictSink(SinkId sinkId) throws SQLException {
     VnodeRange allVnodes = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
     new SessionName(new SinkClaim(sinkId, new Generation(Long.MAX_VALUE), 0, allVnodes))
-        .evictPredecessors(requireNonNull(connection), isPooled);
+        .evictPredecessors(requireNonNull(server), isPooled, getLocation());
   }
 
   @Override
@@ -564,10 +566,7 @@ final class PostgresSession implements SqlSession {
                 name.toString(),
                 Long.toString(lockTimeoutMillis))
             .getFirst();
-    List<String> evictedNames = name.evictPredecessors(opened, isPooled);
-    if (!evictedNames.isEmpty()) {
-      LOG.info("terminated superseded connections to {}: {}", getLocation(), evictedNames);
-    }
+    name.evictPredecessors(requireNonNull(server), isPooled, getLocation());
   }
 
   private String describeError(SQLException error) {

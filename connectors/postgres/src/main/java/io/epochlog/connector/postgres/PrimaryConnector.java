@@ -44,7 +44,7 @@ public final class PrimaryConnector {
     this.properties = properties;
     hosts =
         ShardHosts.getHosts(
-            new PostgresOptions.Login(url, PGProperty.USER.getOrNull(properties), null, null));
+            new PostgresOptions.Login(url, PGProperty.USER.getOrNull(properties), null));
   }
 
   /** Connects in auto-commit mode, and refuses transaction pooling. */

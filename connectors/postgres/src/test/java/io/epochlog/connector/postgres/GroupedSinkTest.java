@@ -70,6 +70,17 @@ final class GroupedSinkTest extends PostgresFixture {
   }
 
   @Test
+  void updatesGroupsInItsOwnTableUnderAPublicationOfAllTables() throws Exception {
+    server.executeSql("CREATE PUBLICATION everything FOR ALL TABLES");
+    SinkDriver driver = openGroupedDriver(0);
+
+    driver.addRow(0, null, 1, "a").commitRows();
+    driver.addRow(0, null, 1, "a").commitRows();
+
+    assertThat(queryColumn(server, ROWS_SQL)).containsExactly("|2|a");
+  }
+
+  @Test
   void refusesInexactTablesAndAcceptsTheirRemedies() throws Exception {
     server.executeSql(
         "CREATE TABLE events (shop bigint UNIQUE, total bigint CHECK (total > 0), name char(3))");

@@ -128,31 +128,6 @@ final class PostgresFailoverTest extends PostgresFixture {
   }
 
   @Test
-  void followsAChangedPasswordFileInNewConnectionsAndInProbes(@TempDir Path directory)
-      throws Exception {
-    Path file = directory.resolve("password");
-    primary.executeSql(
-        "CREATE ROLE loader LOGIN PASSWORD 'first'; GRANT ALL ON SCHEMA public TO loader");
-    PostgresServer standby = startStandby();
-    ConnectorOptions options =
-        createOptions(primary.getPort(), standby.getPort())
-            .withOption("user", "loader")
-            .withOption("password_file", file.toString());
-    assertThatThrownBy(() -> openDriver(options, 1)).hasMessageContaining("password_file");
-    Files.writeString(file, "first\n");
-    SinkConnection connection = openDriver(options, 1).getConnection();
-
-    primary.executeSql("ALTER ROLE loader PASSWORD 'second'");
-    waitUntil(() -> !connection.readClaimedProgress().isEmpty() && connection.hasUnreachableHost());
-    Files.writeString(file, "second\n");
-    waitUntil(
-        () -> !connection.readClaimedProgress().isEmpty() && !connection.hasUnreachableHost());
-
-    openDriver(options, 2).addRow(0, 1).commitRows();
-    assertThat(queryColumn(primary, "SELECT id FROM events")).containsExactly("1");
-  }
-
-  @Test
   void suspectsAStoppedStandbyButNoStoppedFormerPrimary() throws Exception {
     PostgresServer standby = startStandby();
     ConnectorOptions options = createOptions(primary.getPort(), standby.getPort());

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Timeout;
 /** The base of tests that start their own servers. A sink appends to the table {@code events}. */
 @Timeout(120)
 abstract class PostgresFixture {
-  private static final Schema SCHEMA =
+  static final Schema SCHEMA =
       new Schema(List.of(new Column("id", ColumnType.parse("int64"))), List.of("id"));
 
   private final SinkId sinkId = new SinkId(UUID.randomUUID());

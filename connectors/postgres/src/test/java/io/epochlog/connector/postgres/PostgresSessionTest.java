@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.testing.FakeCatalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,7 +12,6 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.connector.sql.Statements;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
@@ -78,16 +78,22 @@ final class PostgresSessionTest extends PostgresFixture {
     assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("2");
   }
 
-  /** The server gives such a role no way to end the session. */
   @Test
   void endsFrozenSessionOfAUserThatItMayNotSignal() throws Exception {
-    ConnectorOptions options = createLoader(server, server.getPort());
-    openDriver(options, 1).close();
-    openDriver(createOptions(server.getPort()), 2).addRow(0, 1).writeRows();
+    ConnectorOptions loader = createLoader(server, server.getPort());
+    FakeCatalog.FakeJob job = new FakeCatalog().submitJob(SCHEMA, "a").addSink(loader);
+    closeAfterTest(job.createDriver(0)).claimVnodes();
+    job.updateSink(createOptions(server.getPort()));
+    SinkDriver frozen = closeAfterTest(job.createDriver(0));
+    frozen.claimVnodes();
+    frozen.addRow(0, 1).writeRows();
+    job.updateSink(loader);
 
-    ExpectedFailure.assertFailsWith(
-        "another session held a lock",
-        () -> openDriver(options.withOption("lock_timeout", "100ms"), 3));
+    SinkDriver successor = closeAfterTest(job.createDriver(0));
+    successor.claimVnodes();
+    successor.addRow(0, 2).commitRows();
+
+    assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("2");
   }
 
   @Test

@@ -188,6 +188,11 @@ public interface SqlSession {
     return "";
   }
 
+  /** Returns the statement with which a published table without a primary key takes updates. */
+  default Optional<String> buildReplicaIdentitySql(TableName table) {
+    return Optional.empty();
+  }
+
   /** Runs before each commit of rows, and throws if their tables have become unsuitable. */
   default void prepareCommit() throws SQLException {}
 

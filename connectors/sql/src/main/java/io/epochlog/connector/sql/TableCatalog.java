@@ -149,18 +149,23 @@ public final class TableCatalog {
           defineColumn(index)
               + (options.isKey(index) && !options.isNullableKey(index) ? " NOT NULL" : ""));
     }
+    boolean hasNullableKey =
+        Arrays.stream(options.schema().getKeyIndexes()).anyMatch(options::isNullableKey);
     if (options.mode() != WriteMode.APPEND) {
-      String constraint =
-          Arrays.stream(options.schema().getKeyIndexes()).anyMatch(options::isNullableKey)
-              ? session.getNullableKeyConstraint()
-              : "PRIMARY KEY";
+      String constraint = hasNullableKey ? session.getNullableKeyConstraint() : "PRIMARY KEY";
       definitions.add(
           Arrays.stream(options.schema().getKeyIndexes())
               .mapToObj(index -> TableName.quoteIdentifier(matcher.getTargetName(index)))
               .collect(joining(", ", constraint + " (", ")")));
     }
+    // Both statements are one implicit transaction.
     return "CREATE TABLE %s (%s)%s"
-        .formatted(table, String.join(", ", definitions), session.getStorageClause());
+            .formatted(table, String.join(", ", definitions), session.getStorageClause())
+        + session
+            .buildReplicaIdentitySql(table)
+            .filter(_ -> hasNullableKey)
+            .map(sql -> "; " + sql)
+            .orElse("");
   }
 
   private String buildAddColumnSql(TableName table, int index) {
