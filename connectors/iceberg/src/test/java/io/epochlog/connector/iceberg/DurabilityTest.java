@@ -142,10 +142,7 @@ class DurabilityTest {
     try (PostgresServer primary = PostgresServer.startNew("fsync = off")) {
       fixture.setOption("uri", primary.getUrl());
       fixture.setOption("properties.jdbc.user", PostgresServer.USER);
-      SinkDriver first = fixture.openDriver(SCHEMA);
-      ((CoordinatedConnection) first.getConnection()).setRetention(Duration.ZERO);
-      first.addRow(0, 1, "a").commitRows();
-      Path replicatedFile = shortenMetadataLog(primary);
+      fixture.openDriver(SCHEMA).addRow(0, 1, "a").commitRows();
       try (PostgresServer standby = primary.startStandby()) {
         fixture.setOption(
             "uri",
@@ -164,17 +161,41 @@ class DurabilityTest {
             .ignoreExceptions()
             .until(() -> open.readProgress().rowCount() == 1 && open.isFailoverSuspected());
         SinkDriver driver = fixture.openDriver(SCHEMA);
-        CoordinatedConnection former = (CoordinatedConnection) driver.getConnection();
-        former.setRetention(Duration.ZERO);
-        for (int id = 3; id < 20; id++) {
-          driver.addRow(0, id, "c").commitRows();
-        }
-        // This call follows the deletion on the connection's catalog thread.
-        former.readProgress();
-        assertThat(former.hasUnreachableHost()).isTrue();
-        assertThat(replicatedFile).as("the metadata file that the standby has received").exists();
+        driver.addRow(0, 3, "c").commitRows();
+        assertThat(driver.getConnection().hasUnreachableHost()).isTrue();
       }
     }
+  }
+
+  @Test
+  void keepsTheMetadataFileOfAnUnreachableStandby() throws Exception {
+    try (PostgresServer primary = PostgresServer.startNew("fsync = off");
+        PostgresServer standby = primary.startStandby()) {
+      fixture.setOption(
+          "uri",
+          "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres"
+              .formatted(primary.getPort(), standby.getPort()));
+      fixture.setOption("properties.jdbc.user", PostgresServer.USER);
+      commitWithoutRetention(1);
+      Path lastFileOfStandby = shortenMetadataLog(primary);
+      standby.stop();
+
+      assertThat(commitWithoutRetention(16).hasUnreachableHost()).isTrue();
+
+      assertThat(lastFileOfStandby).exists();
+    }
+  }
+
+  private CoordinatedConnection commitWithoutRetention(int commitCount) throws Exception {
+    SinkDriver driver = fixture.openDriver(SCHEMA);
+    CoordinatedConnection connection = (CoordinatedConnection) driver.getConnection();
+    connection.setRetention(Duration.ZERO);
+    for (int index = 0; index < commitCount; index++) {
+      driver.addRow(0, index, "a").commitRows();
+    }
+    // This call follows the deletion on the connection's catalog thread.
+    connection.readProgress();
+    return connection;
   }
 
   /** Lets a few commits make a metadata file deletable, and returns the current one. */
