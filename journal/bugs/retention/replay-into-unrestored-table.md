@@ -1,6 +1,6 @@
 # A replay doubled the rows of a former table that the restore had kept
 
-**Found by** an independent model tester of the operator's tools, before the release. A table was renamed from `a` to `b`, and a dump from before that was restored. The sink was given `a` again. `job wait` succeeded with 1,000 of 3,000 rows in `a`, and 5,000 in the obsolete `b`.
+**Found by** an independent model tester of the operator's tools, before the release. A table was renamed from `a` to `b`, and a dump from before that was restored. The sink was given `a` again. `job wait` succeeded with 1,000 of 3,000 rows in `a`, and 5,000 in the obsolete `b`. The same happened when a backup was restored under another name beside the damaged table.
 
 **Cause.** The replay went to `b`, where the rows had been committed. The coordinator notices a progress table that was replaced without its table only if two consecutive claims name the same table, and these named `a` and then `b`.
 

@@ -9,6 +9,7 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.id.Generation;
@@ -139,6 +140,11 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
       adoption = TableAdoption.newBuilder();
       addTarget(UUID.randomUUID().toString(), options);
       return this;
+    }
+
+    /** Records the table of the present sink, as an accepted claim does. */
+    public void recordStore(StoreIdentity store) {
+      getTarget().clearTableIds().addTableIds(store.systemId() + "/" + store.tableId());
     }
 
     /** Gives the present sink other options. */

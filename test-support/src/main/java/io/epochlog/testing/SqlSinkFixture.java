@@ -17,13 +17,8 @@ public interface SqlSinkFixture
     extends TargetChecksContract,
         TargetInspectionContract,
         SinkLifecycleContract,
-        ChangeWritingContract {
-  /** Returns the sink's type and the options that locate the test's database. */
-  ConnectorOptions getConnectionOptions();
-
-  /** Opens the test's own connection to the database. */
-  Connection openConnection() throws SQLException;
-
+        ChangeWritingContract,
+        RenamedTargetContract {
   @Override
   default ConnectorOptions getFixtureOptions() {
     return getConnectionOptions().withOption("table", "events").withOption("mode", "upsert");

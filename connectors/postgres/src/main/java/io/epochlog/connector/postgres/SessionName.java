@@ -1,18 +1,18 @@
 package io.epochlog.connector.postgres;
 
-import io.epochlog.client.ownership.OwnershipChecks;
-import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.ConnectorOptions;
-import java.util.Properties;
-import java.util.Optional;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.SinkId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
+import java.util.Properties;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The application name of a claim's session: epochlog/SINK/GENERATION/START_VNODE/END_VNODE. */
 record SessionName(SinkClaim claim) {

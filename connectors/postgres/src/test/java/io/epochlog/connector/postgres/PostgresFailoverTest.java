@@ -13,8 +13,6 @@ import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,7 +20,6 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Tests which server of a URL with several hosts gets the rows. */
 @Tag("server")

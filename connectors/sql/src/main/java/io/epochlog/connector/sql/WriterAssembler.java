@@ -62,11 +62,13 @@ record WriterAssembler(
   }
 
   /** {@code isShared} is true if another log checks key order with the target's columns. */
-  private RowWriter addOwnCheck(RowWriter writer, boolean isShared) throws SQLException {
+  private RowWriter addOwnCheck(RowWriter writer, boolean isShared)
+      throws SQLException, SinkException {
     Supplier<KeyOrderRule> rules = options.keyOrder().hasVersion() ? null : keyOrderRules;
     if (rules == null && !(isShared && options.mode() == WriteMode.UPSERT)) {
       return writer;
     }
+    new PositionTableRenamer(session, connection, tables, claim).followRenamedTarget();
     KeyPositions positions =
         new KeyPositions(
             session,
