@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.read;
 
+import io.epochlog.coordinator.term.RateShares;
+import io.epochlog.coordinator.term.DemandShares;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -76,6 +78,7 @@ public final class ReaderController {
   private final SinkTaskScheduler scheduler;
   private final ReadBudgetScheduler readBudget;
   private final ConsumerController consumer;
+  private final RateShares<SinkTaskSession> rateShares;
   private NavigableMap<Integer, SinkTaskSession> sinkTasksByFirstVnode = new TreeMap<>();
   private List<SinkTaskSession> sinkTasks = List.of();
   private ListMultimap<WorkerIdentity, SinkTaskSession> sinkTasksByWorker =
@@ -118,6 +121,7 @@ public final class ReaderController {
             readBudget);
     truncations = new TruncationQueue(log, sink, backgroundCommands, locator::announceCheckpoint);
     consumer = new ConsumerController(term, log, sink, backgroundCommands, truncations, readBudget);
+    rateShares = new RateShares<>(term, () -> sinkTasks, this::describeDemand);
     adoptPlan(/* tracksStart= */ false);
   }
 
@@ -424,7 +428,7 @@ public final class ReaderController {
         .setPaused(isPaused)
         .setIdle(isPaused && !sink.isPaused())
         .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())
-        .setRowsPerSecond(computeRateLimit(sinkTask.getRange()));
+        .setRowsPerSecond(grantRateLimit(sinkTask));
   }
 
   /**
@@ -445,23 +449,30 @@ public final class ReaderController {
     return sinkTask;
   }
 
+  private double grantRateLimit(SinkTaskSession sinkTask) {
+    double rowsPerSecond = (double) sink.getSpec().getRowsPerSecond();
+    return rowsPerSecond == 0
+        ? 0
+        : rowsPerSecond * rateShares.grantFraction(sinkTask, rowsPerSecond);
+  }
+
   /**
-   * Shares the sink's rate by waiting rows, so that all sink tasks catch up together. A second of
+   * Weighs a sink task by the rows that it can deliver, so that all catch up together. A second of
    * the rate is shared by sink task, so that the shares are steady at the head.
    */
-  private double computeRateLimit(VnodeRange range) {
-    double rowsPerSecond = (double) sink.getSpec().getRowsPerSecond();
-    if (rowsPerSecond == 0) {
-      return 0;
-    }
+  private DemandShares.Holder describeDemand(SinkTaskSession sinkTask) {
+    VnodeRange range = sinkTask.getRange();
     long backlogRows =
-        IntStream.range(range.start(), range.end())
-            .mapToLong(
-                vnode -> log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode))
-            .sum();
-    return rowsPerSecond
-        * (backlogRows + rowsPerSecond / sinkTasks.size())
-        / (log.getBacklogRows(sink) + rowsPerSecond);
+        sinkTask.isWaitingForSink() || sinkTask.getState() == SinkTaskState.SINK_TASK_STOPPED
+            ? 0
+            : IntStream.range(range.start(), range.end())
+                .mapToLong(
+                    vnode ->
+                        log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode))
+                .sum();
+    return new DemandShares.Holder(
+        backlogRows + (double) sink.getSpec().getRowsPerSecond() / sinkTasks.size(),
+        sinkTask.getDemandedRowsPerSecond());
   }
 
   /** The command follows the waiting truncations, which it would fence for the ranges that move. */

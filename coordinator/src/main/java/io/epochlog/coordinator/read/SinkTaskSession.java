@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.read;
 
+import java.util.OptionalDouble;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.health.ConnectorUse;
@@ -59,6 +60,7 @@ final class SinkTaskSession {
   private final long startActiveNanos;
   private SinkTaskProgress progress = SinkTaskProgress.getDefaultInstance();
   private double utilization;
+  private OptionalDouble demandedRowsPerSecond = OptionalDouble.empty();
   private SinkTaskState state = SinkTaskState.SINK_TASK_STARTING;
   private @Nullable ClaimReport lastClaim;
   private String error = "";
@@ -219,6 +221,10 @@ final class SinkTaskSession {
     return hasCaughtUp() || !isOlderThan(Duration.ofSeconds(2)) ? utilization : 1;
   }
 
+  OptionalDouble getDemandedRowsPerSecond() {
+    return demandedRowsPerSecond;
+  }
+
   boolean isCatchingUp() {
     return !progress.getCaughtUp() && progress.getRowsPerSecond() > 0;
   }
@@ -289,6 +295,10 @@ final class SinkTaskSession {
     }
     progress = report.getProgress();
     utilization = report.getUtilization();
+    demandedRowsPerSecond =
+        report.hasDemandedRowsPerSecond()
+            ? OptionalDouble.of(report.getDemandedRowsPerSecond())
+            : OptionalDouble.empty();
     lastReportActiveNanos = term.getActiveNanos();
     if (sumReportedEpochs(report) > sink.sumTruncatedEpochs(getRange())) {
       require(

@@ -1,12 +1,15 @@
 package io.epochlog.coordinator.write;
 
+import io.epochlog.coordinator.term.DemandShares;
+import java.util.OptionalDouble;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import java.util.OptionalLong;
 
 /**
- * Divides the bytes that a log may still store among its writers.
+ * Divides the bytes that a log may still store among its writers: equally, except that the writers
+ * of a job with a source get {@link DemandShares} by their last epoch.
  *
  * <p>Limits are cumulative, so a lost or repeated grant changes nothing. A lowered limit frees
  * credit for others only once the writer confirms it, so the credit that writers hold never exceeds
@@ -16,12 +19,20 @@ import java.util.OptionalLong;
  * theirs.
  */
 public final class CreditTable {
+  /** Credit returns only at a checkpoint, and the next epoch has begun by then. */
+  private static final int DEMANDED_EPOCH_COUNT = 2;
+
   /** One writer's credit. It keeps its values while the writer is not a holder. */
   public static final class Account {
     private long storedBytes;
     private long heldLimitBytes;
     private long grantedLimitBytes;
     private boolean isHolder;
+    private boolean isBackpressured;
+    private double shareBytes;
+
+    /** Empty before the first checkpoint, and infinite from backpressure until the next. */
+    private OptionalDouble demandBytes = OptionalDouble.empty();
 
     /** The saved bytes of an adopted writer's vnodes at the adoption, until its first poll. */
     private OptionalLong adoptedBytes = OptionalLong.empty();
@@ -59,6 +70,9 @@ public final class CreditTable {
   /** The adopted holders that have not polled. */
   private long unknownCount;
 
+  /** The available bytes from which the holders' shares were computed, while those are current. */
+  private OptionalLong dividedBytes = OptionalLong.empty();
+
   boolean hasOutstandingBytes() {
     return outstandingBytes > 0 || unknownCount > 0;
   }
@@ -67,6 +81,7 @@ public final class CreditTable {
   void setHolders(List<Account> accounts) {
     holders.forEach(account -> account.isHolder = false);
     holders = accounts;
+    dividedBytes = OptionalLong.empty();
     holders.forEach(account -> account.isHolder = true);
     outstandingBytes = holders.stream().mapToLong(Account::getOutstandingBytes).sum();
     unknownCount = holders.stream().filter(account -> account.adoptedBytes.isPresent()).count();
@@ -89,6 +104,24 @@ public final class CreditTable {
     updateAccount(account, account.storedBytes, heldLimitBytes);
   }
 
+  /** Records whether a writer waits for credit, from its newest poll. */
+  void recordBackpressure(Account account, boolean isBackpressured) {
+    if (isBackpressured && !account.isBackpressured && account.demandBytes.isPresent()) {
+      setDemand(account, Double.POSITIVE_INFINITY);
+    }
+    account.isBackpressured = isBackpressured;
+  }
+
+  /** Records a writer's bytes of a committed checkpoint. */
+  void recordEpochBytes(Account account, long byteCount) {
+    recordStoredBytes(account, byteCount);
+    setDemand(
+        account,
+        account.isBackpressured
+            ? Double.POSITIVE_INFINITY
+            : (double) DEMANDED_EPOCH_COUNT * byteCount);
+  }
+
   /** Returns a writer's new limit, when {@code availableBytes} more may be stored in all. */
   long grantCredit(Account account, long availableBytes) {
     long limitBytes = computeLimit(account, availableBytes);
@@ -104,7 +137,7 @@ public final class CreditTable {
     }
     long heldByOthersBytes = outstandingBytes - account.getOutstandingBytes();
     long creditBytes =
-        Math.min(Math.ceilDiv(availableBytes, holders.size()), availableBytes - heldByOthersBytes);
+        Math.min(computeShareBytes(account, availableBytes), availableBytes - heldByOthersBytes);
     long limitBytes = account.storedBytes + Math.max(0, creditBytes);
     return unknownCount > 0 ? Math.min(limitBytes, account.heldLimitBytes) : limitBytes;
   }
@@ -113,6 +146,30 @@ public final class CreditTable {
   void recordStoredBytes(Account account, long byteCount) {
     checkArgument(byteCount >= 0, "byteCount is %s; expected at least 0", byteCount);
     updateAccount(account, account.storedBytes + byteCount, account.heldLimitBytes);
+  }
+
+  private void setDemand(Account account, double byteCount) {
+    account.demandBytes = OptionalDouble.of(byteCount);
+    dividedBytes = OptionalLong.empty();
+  }
+
+  private long computeShareBytes(Account account, long availableBytes) {
+    if (availableBytes <= 0) {
+      return 0;
+    }
+    if (!dividedBytes.equals(OptionalLong.of(availableBytes))) {
+      dividedBytes = OptionalLong.of(availableBytes);
+      double[] shares =
+          DemandShares.divideLimit(
+              (double) availableBytes,
+              holders.stream()
+                  .map(holder -> new DemandShares.Holder(1, holder.demandBytes))
+                  .toList());
+      for (int index = 0; index < shares.length; index++) {
+        holders.get(index).shareBytes = shares[index];
+      }
+    }
+    return (long) Math.ceil(account.shareBytes);
   }
 
   private void updateAccount(Account account, long storedBytes, long heldLimitBytes) {

@@ -173,7 +173,7 @@ final class WriterGeneration {
   void closeCheckpoint(WriterPolls polls) {
     checkState(areReportsComplete(), "epoch %s is closed before all its reports", barrierEpoch);
     for (ReportPhaseRequest report : getOpenCheckpoint().getReports()) {
-      polls.recordStoredBytes(
+      polls.recordEpochBytes(
           requireNonNull(sessions.findWriter(report.getWorker())).session(),
           PendingCheckpoint.sumStoredBytes(report));
     }

@@ -95,7 +95,12 @@ public final class WriterPolls {
     return credit.hasOutstandingBytes();
   }
 
-  /** Records bytes of {@code session} that have been committed or staged. */
+  /** Records the bytes of {@code session} in a committed checkpoint. */
+  void recordEpochBytes(WriterSession session, long byteCount) {
+    credit.recordEpochBytes(session.getCredit(), byteCount);
+  }
+
+  /** Records bytes that an outside engine's {@code session} has staged. */
   public void recordStoredBytes(WriterSession session, long byteCount) {
     credit.recordStoredBytes(session.getCredit(), byteCount);
   }
@@ -107,6 +112,7 @@ public final class WriterPolls {
       backpressuredCount += Boolean.compare(poll.getBackpressured(), wasBackpressured);
       credit.recordStartBytes(session.getCredit(), poll.getStartStoredBytes());
       credit.confirmLimit(session.getCredit(), poll.getHeldCreditBytes());
+      credit.recordBackpressure(session.getCredit(), poll.getBackpressured());
     }
   }
 

@@ -1,5 +1,8 @@
 package io.epochlog.coordinator.write;
 
+import io.epochlog.coordinator.term.RateShares;
+import io.epochlog.coordinator.term.DemandShares;
+import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.phase.PhasePlan;
@@ -35,6 +38,8 @@ final class WriterSessions {
 
   private final Term term;
   private final Map<String, Writer> writersByNodeId = new LinkedHashMap<>();
+  private final LogState log;
+  private final RateShares<WriterSession> sourceShares;
   private int unfinishedSplitCount;
 
   /**
@@ -42,6 +47,8 @@ final class WriterSessions {
    */
   WriterSessions(Term term, LogState log, PhaseId startPhase, boolean adopted) {
     this.term = term;
+    this.log = log;
+    sourceShares = new RateShares<>(term, this::listReadingSessions, WriterSessions::describeDemand);
     Plan plan = log.getWriters().getPlan();
     NavigableMap<Integer, WriterAssignment.Builder> assignmentsByStart = new TreeMap<>();
     for (ActorGroup group : plan.getGroupsList()) {
@@ -114,10 +121,27 @@ final class WriterSessions {
     unfinishedSplitCount += current.getUnfinishedSplitCount() - previous.getUnfinishedSplitCount();
   }
 
-  /** Returns the writer's part of the splits that are still being read. */
+  /** Returns the fraction of the source's rate limit that the writer is being sent. */
   double getSourceShare(WriterSession session) {
-    return (double) Math.max(1, session.getLastPoll().getUnfinishedSplitCount())
-        / Math.max(1, unfinishedSplitCount);
+    long rowsPerSecond = log.getSpec().getSource().getRowsPerSecond();
+    return rowsPerSecond > 0 && session.getLastPoll().getUnfinishedSplitCount() > 0
+        ? sourceShares.grantFraction(session, (double) rowsPerSecond)
+        : 1.0 / Math.max(1, unfinishedSplitCount);
+  }
+
+  private List<WriterSession> listReadingSessions() {
+    return listSessions().stream()
+        .filter(session -> session.getLastPoll().getUnfinishedSplitCount() > 0)
+        .toList();
+  }
+
+  private static DemandShares.Holder describeDemand(WriterSession session) {
+    PollWriterRequest poll = session.getLastPoll();
+    return new DemandShares.Holder(
+        poll.getUnfinishedSplitCount(),
+        poll.hasDemandedRowsPerSecond()
+            ? OptionalDouble.of(poll.getDemandedRowsPerSecond())
+            : OptionalDouble.empty());
   }
 
   boolean haveSplitsEnded() {

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * keeps reading while the sink is slow, failing or paused, and each transaction takes the tables of
  * as many vnodes as the sink can apply in about a second.
  *
- * <p>A connection takes it from detached to idle. From there it goes through writing, or through
- * the delivery of a gap by a {@link TransactionalCommitter}, back to idle. Any of those three may
- * become stopped, and stopped becomes detached.
+ * <p>A connection takes it from detached to idle. From there it goes through throttled and
+ * writing, or through the delivery of a gap by a {@link TransactionalCommitter}, back to idle. Any
+ * of those may become stopped, and stopped becomes detached.
  */
 final class CombiningCommitter implements Committer {
   /** A sink task whose oldest table is younger than this counts as caught up. */
@@ -47,6 +47,11 @@ final class CombiningCommitter implements Committer {
 
   /** {@code claim} is present until the combiner has reached a boundary at which to adopt it. */
   private record Idle(SinkCaller sink, @Nullable StreamRange claim, boolean mayYield)
+      implements Active {}
+
+  /** The selected tables wait for the rate limit. */
+  private record Throttled(
+      SinkCaller sink, CombinedBacklog.Selection selection, boolean leavesTables)
       implements Active {}
 
   private record Writing(SinkCaller sink, Transaction transaction) implements Active {}
@@ -127,6 +132,7 @@ final class CombiningCommitter implements Committer {
     switch (state) {
       case Active active when active.sink().isBusy() -> {}
       case Idle idle when combiner.isAtBoundary() -> startDelivery(combiner, idle);
+      case Throttled throttled -> startWritingWhenAllowed(throttled);
       case Writing(SinkCaller sink, Transaction transaction) ->
           continueTransaction(sink, transaction);
       default -> {}
@@ -266,6 +272,7 @@ final class CombiningCommitter implements Committer {
       gapCommitter.advanceState();
     } else {
       state = new Idle(sink, null, idle.mayYield() || !current.hasUnreadRows());
+      rateLimiter.stopAccumulation();
       publishProgress();
       SinkTaskFailure scanFailure = current.takeScanFailure();
       if (scanFailure != null) {
@@ -292,33 +299,43 @@ final class CombiningCommitter implements Committer {
       scheduleAdvance(0);
       return;
     }
+    rateLimiter.startAccumulation(selection.countChanges());
+    Throttled throttled =
+        new Throttled(sink, selection, getBacklog().countTables() > selection.tables().size());
+    state = throttled;
+    startWritingWhenAllowed(throttled);
+  }
+
+  /** An open transaction may hold the lock of the whole table, so it never waits for the rate. */
+  private void startWritingWhenAllowed(Throttled throttled) {
+    CombinedBacklog.Selection selection = throttled.selection();
+    long delayNanos = rateLimiter.computeDelayNanos(selection.countChanges());
+    if (delayNanos > 0) {
+      scheduleAdvance(delayNanos);
+      return;
+    }
     Transaction transaction =
         new Transaction(
             selection,
             new ChangeReader(definition, selection.tables()),
             loop.getNanoTime(),
-            getBacklog().countTables() > selection.tables().size());
-    state = new Writing(sink, transaction);
-    continueTransaction(sink, transaction);
+            throttled.leavesTables());
+    state = new Writing(throttled.sink(), transaction);
+    continueTransaction(throttled.sink(), transaction);
   }
 
   private void continueTransaction(SinkCaller sink, Transaction transaction) {
-    long delayNanos = rateLimiter.computeDelayNanos();
     if (!transaction.changes().hasChanges()) {
       handleCall(
           sink,
           transaction,
           sink.commitRows(transaction.selection().updates()),
           _ -> finishCommit(sink, transaction));
-    } else if (delayNanos > 0) {
-      scheduleAdvance(delayNanos);
     } else {
       ChangeReader changes = transaction.changes();
       long previousCount = changes.getReturnedCount();
       long maxChangeCount =
-          Math.min(
-              Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8),
-              rateLimiter.getBurstRowCount());
+          Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8);
       handleCall(
           sink,
           transaction,

@@ -202,6 +202,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setMinMemoryBytes(sink.getMinLeaseBytes())
             .setCommitsSettled(sink.areCommitsSettled())
             .setProgress(committer.measureProgress());
+    rateLimiter.measureDemand().ifPresent(report::setDemandedRowsPerSecond);
     boolean hasCurrentLevel =
         FeatureLevel.fromNumber(sinkTask.assignment().getFeatureLevel())
             .isAtLeast(FeatureLevel.V0_4);

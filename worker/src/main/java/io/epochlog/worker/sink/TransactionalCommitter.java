@@ -127,6 +127,7 @@ final class TransactionalCommitter implements Committer {
   public void stopDelivery() {
     cancelTimer();
     if (state instanceof Active active) {
+      rateLimiter.stopAccumulation();
       active.session().stream().stopReading();
       state = new Stopped(active.session());
     }
@@ -211,9 +212,12 @@ final class TransactionalCommitter implements Committer {
         stream.canBufferEpochs() ? policy.computeStartDelayNanos(loop.getNanoTime()) : 0;
     session.meter().setAtHead(stream.isAtHead() || intervalNanos > 0);
     long delayNanos = Math.max(rateLimiter.computeDelayNanos(), intervalNanos);
-    if (step != null && delayNanos > 0) {
+    if (step == null) {
+      rateLimiter.stopAccumulation();
+    } else if (delayNanos > 0) {
       scheduleAdvance(delayNanos);
-    } else if (step != null) {
+    } else {
+      rateLimiter.startAccumulation(0);
       Transaction transaction = new Transaction(loop.getNanoTime(), step);
       state = new Writing(session, transaction);
       writeStep(session, transaction, step);

@@ -1,5 +1,6 @@
 package io.epochlog.worker.source;
 
+import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.isolation.ConnectorThreads;
@@ -120,6 +121,10 @@ final class ActorScheduler {
 
   synchronized void limitRowRate(double rowsPerSecond) {
     allowance.setRowsPerSecond(rowsPerSecond, getElapsedNanos());
+  }
+
+  synchronized OptionalDouble measureRateDemand() {
+    return allowance.measureDemand(getElapsedNanos());
   }
 
   synchronized boolean hasReadyActors() {

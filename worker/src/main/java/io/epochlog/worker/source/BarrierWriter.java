@@ -1,5 +1,6 @@
 package io.epochlog.worker.source;
 
+import java.util.OptionalDouble;
 import io.epochlog.client.stream.SegmentSchedule;
 import io.epochlog.client.writer.CoordinatorSession;
 import io.epochlog.client.writer.SegmentWriter;
@@ -50,6 +51,9 @@ final class BarrierWriter implements AutoCloseable {
 
     /** Sets this writer's share of the job's {@code rows_per_second}, if the job has that limit. */
     void setRowRate(double rowsPerSecond);
+
+    /** Returns the share of that limit that this writer could use, if it has been measured. */
+    OptionalDouble measureRateDemand();
 
     /** Returns whether an actor would take rows if it had capacity. */
     boolean isWaitingForCapacity();
@@ -232,6 +236,7 @@ final class BarrierWriter implements AutoCloseable {
           .setStartStoredBytes(assignment.getStartStoredBytes())
           .setInputRejected(input.inputRejected())
           .setUnfinishedSplitCount(input.unfinishedSplitCount());
+      listener.measureRateDemand().ifPresent(poll::setDemandedRowsPerSecond);
     }
 
     @Override

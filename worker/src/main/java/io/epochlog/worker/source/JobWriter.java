@@ -1,5 +1,6 @@
 package io.epochlog.worker.source;
 
+import java.util.OptionalDouble;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.encryption.LogKeys;
@@ -150,6 +151,11 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
         && assignment.getJob().getSource().getRowsPerSecond() > 0) {
       scheduler.limitRowRate(rowsPerSecond);
     }
+  }
+
+  @Override
+  public OptionalDouble measureRateDemand() {
+    return scheduler.measureRateDemand();
   }
 
   @Override

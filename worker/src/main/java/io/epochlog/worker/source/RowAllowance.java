@@ -1,5 +1,7 @@
 package io.epochlog.worker.source;
 
+import io.epochlog.worker.RateDemandMeter;
+import java.util.OptionalDouble;
 import io.epochlog.core.runtime.TokenBucket;
 
 /** Grants polls a writer's share of {@code rows_per_second}. Not thread-safe. */
@@ -13,6 +15,7 @@ final class RowAllowance {
 
   private final int maxGrantRowCount;
   private final TokenBucket bucket = new TokenBucket();
+  private final RateDemandMeter meter = new RateDemandMeter(bucket);
   private boolean limited;
 
   /** Creates an allowance without a limit. */
@@ -22,6 +25,7 @@ final class RowAllowance {
 
   /** Sets the limit. A rate of 0 admits no row. */
   void setRowsPerSecond(double rowsPerSecond, long nowNanos) {
+    meter.observeBucket(nowNanos);
     bucket.setRate(rowsPerSecond, 1 + rowsPerSecond * BURST_SECONDS, nowNanos);
     limited = true;
   }
@@ -32,7 +36,15 @@ final class RowAllowance {
       return 0;
     }
     double batchRows = Math.clamp(bucket.getTokensPerSecond() * BATCH_SECONDS, 1, maxGrantRowCount);
-    return Math.min(MAX_DELAY_NANOS, bucket.computeDelayNanos(batchRows, nowNanos));
+    meter.observeBucket(nowNanos);
+    long delayNanos = bucket.computeDelayNanos(batchRows, nowNanos);
+    meter.setWaiting(delayNanos > 0);
+    return Math.min(MAX_DELAY_NANOS, delayNanos);
+  }
+
+  /** See {@link RateDemandMeter#measureDemand}. */
+  OptionalDouble measureDemand(long nowNanos) {
+    return meter.measureDemand(nowNanos);
   }
 
   /** Takes the rows that are available. Call it only when {@link #computeDelayNanos} is 0. */
@@ -46,5 +58,6 @@ final class RowAllowance {
   /** Returns the unused part of a grant. */
   void returnRows(int rowCount) {
     bucket.takeTokens(limited ? -rowCount : 0);
+    meter.recordRows(-rowCount);
   }
 }

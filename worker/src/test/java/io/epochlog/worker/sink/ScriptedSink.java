@@ -51,6 +51,9 @@ final class ScriptedSink implements Sink {
   Duration writeDuration = Duration.ZERO;
   Duration commitDuration = Duration.ZERO;
 
+  /** Spent in the first write of each transaction. */
+  Duration lockDuration = Duration.ZERO;
+
   /** Spent in the commit, as by a sink that buffers its rows. */
   Duration rowDuration = Duration.ZERO;
 
@@ -65,6 +68,7 @@ final class ScriptedSink implements Sink {
   boolean requiringEveryRow;
   Duration changeDuration = Duration.ZERO;
   long writtenChangeCount;
+  long uncommittedChangeCount;
   boolean canReadProgress = true;
   boolean isFailoverSuspected;
   boolean hasUnreachableHost;
@@ -214,6 +218,9 @@ final class ScriptedSink implements Sink {
       receivedRowCount += rows.getRowCount();
       recordBatch(rows);
       cluster.delayCurrentTask(writeDuration);
+      if (writtenSequences.isEmpty() && lockDuration.isPositive()) {
+        cluster.delayCurrentTask(lockDuration);
+      }
       openTransactionCount += writtenRowCount == 0 ? 1 : 0;
       for (int row = 0; row < rows.getRowCount(); row++) {
         int vnode = rows.getVnode(row);
@@ -243,6 +250,7 @@ final class ScriptedSink implements Sink {
         writtenSequences.put(rows.getVnode(row), rows.getSequence(row) + 1);
         writtenSum += rows.getColumn(0).getLong(row);
         writtenChangeCount++;
+        uncommittedChangeCount++;
       }
       cluster.delayCurrentTask(changeDuration.multipliedBy(rows.getRowCount()));
       return !refusingChanges;
@@ -298,6 +306,7 @@ final class ScriptedSink implements Sink {
     private void endTransaction() {
       openTransactionCount -= writtenRowCount > 0 ? 1 : 0;
       writtenRowCount = 0;
+      uncommittedChangeCount = 0;
       writtenSequences.clear();
     }
 

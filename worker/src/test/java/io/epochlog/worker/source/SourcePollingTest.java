@@ -326,6 +326,20 @@ class SourcePollingTest {
   }
 
   @Test
+  void demandsALargerShareOfTheRowRateOnlyWhileItHasInput() {
+    source.rowsPerSplit = 500;
+    WriterAssignment.Builder assignment = fixture.createAssignment(1, 1);
+    assignment.getJobBuilder().getSourceBuilder().setRowsPerSecond(10_000);
+    fixture.coordinator.updateWriters(state -> state.setRowsPerSecond(200));
+    fixture.coordinator.assignWriters(assignment.build());
+
+    fixture.runForMillis(4000);
+    assertThat(fixture.coordinator.getLastWriterPoll().getDemandedRowsPerSecond()).isInfinite();
+    fixture.runForMillis(6000);
+    assertThat(fixture.coordinator.getLastWriterPoll().getDemandedRowsPerSecond()).isZero();
+  }
+
+  @Test
   void delaysBusyActorNoMoreThanOthersWhileCapacityIsShort() {
     source.firstSplitFactor = 9;
     WriterAssignment.Builder assignment = fixture.createAssignment(1, 8);

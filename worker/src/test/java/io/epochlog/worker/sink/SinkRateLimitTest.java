@@ -1,0 +1,67 @@
+package io.epochlog.worker.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A sink task has a share of 100 rows a second. */
+class SinkRateLimitTest extends SinkTaskFixture {
+  @BeforeEach
+  void setRateLimit() {
+    server.sinkTaskResponse.setRowsPerSecond(100);
+  }
+
+  @Test
+  void waitsForTheRateBeforeATransactionOfCombinedChanges() {
+    sink.combining = true;
+    log.keyCount = 1_000_000;
+    log.commitEpochs(20, 50);
+    startSinkTask();
+
+    for (int millis = 10; millis <= 30_000; millis += 10) {
+      cluster.runFor(Duration.ofMillis(10));
+      assertThat(sink.uncommittedChangeCount).as("changes that hold locks").isZero();
+      assertThat(sink.writtenChangeCount).isLessThanOrEqualTo(millis / 10 + 10);
+    }
+
+    assertThat(sink.writtenChangeCount).isGreaterThan(2000);
+  }
+
+  @Test
+  void keepsItsShareWhileEachTransactionWaitsForALock() {
+    sink.lockDuration = Duration.ofMillis(1500);
+    log.commitEpochs(100, 25);
+    startSinkTask();
+
+    runForSeconds(60);
+
+    assertThat(sink.committedRowCount).isBetween(5500L, 6010L);
+  }
+
+  @Test
+  void accumulatesNoBurstWhileItIsIdle() {
+    log.commitEpochs(1, 5);
+    startSinkTask();
+    runForSeconds(30);
+    log.commitEpochs(100, 5);
+
+    runForSeconds(1);
+
+    assertThat(sink.receivedRowCount - 40).isBetween(50L, 120L);
+  }
+
+  @Test
+  void demandsMoreDuringABacklogAndNothingDuringAnOutage() {
+    log.commitEpochs(100, 25);
+    startSinkTask();
+    runForSeconds(5);
+    assertThat(server.lastReport.getDemandedRowsPerSecond()).isInfinite();
+
+    sink.refusing = true;
+    runForSeconds(5);
+    assertThat(server.lastReport.hasDemandedRowsPerSecond()).isTrue();
+    assertThat(server.lastReport.getDemandedRowsPerSecond()).isZero();
+  }
+}
