@@ -36,14 +36,16 @@ public final class SinkTaskClient {
   /** Lets a catch-up start decoding soon. */
   private static final long MAX_CATCH_UP_READ_BYTES = 4 << 20;
 
-  /** The polls for the next epoch that the sink tasks of one sink on this worker share. */
+  /** The polls that the sink tasks of one sink on this worker share, and what they have shown. */
   public static final class SharedPolls {
     private final Map<Long, CompletableFuture<PollLogResponse>> pollsByEpoch = new HashMap<>();
+    private ObservedCheckpoints checkpoints = new ObservedCheckpoints();
   }
 
   private final ReaderContext context;
   private final SinkTaskId sinkTaskId;
   private final SharedPolls sharedPolls;
+  private final ObservedCheckpoints checkpoints;
   private final JobSpec job;
   private final long lastUncheckedUpdateEpoch;
   private volatile @Nullable BlockKey key;
@@ -72,6 +74,19 @@ public final class SinkTaskClient {
     this.context = context;
     this.sinkTaskId = sinkTaskId;
     this.sharedPolls = sharedPolls;
+    checkpoints = sharedPolls.checkpoints;
+  }
+
+  /** Returns the checkpoints up to which this sink task and its predecessors may have read rows. */
+  public ObservedCheckpoints getObservedCheckpoints() {
+    return checkpoints;
+  }
+
+  /** Gives later sink tasks {@link ObservedCheckpoints} of their own, as the log lacks one. */
+  public void discardObservedCheckpoints() {
+    if (sharedPolls.checkpoints.equals(checkpoints)) {
+      sharedPolls.checkpoints = new ObservedCheckpoints();
+    }
   }
 
   /** Sets the size of historical reads under the job's ceiling; 0 stands for no ceiling. */
@@ -156,6 +171,9 @@ public final class SinkTaskClient {
                               .tailCache()
                               .recordLength(blob.getBlobId(), blob.getCommittedLength()));
               headEpoch = response.getHeadEpoch();
+              if (response.hasHeadCheckpoint()) {
+                checkpoints.recordCheckpoint(response.getHeadCheckpoint());
+              }
               recordBarriers(response.getOrderBarrierEpochsList());
               // An earlier release does not send last_readable_epoch.
               long locatedEpoch =

@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.read;
 
+import io.epochlog.coordinator.state.CheckpointHistory;
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.Iterables;
@@ -126,8 +128,26 @@ public final class LogLocator {
               sinkTask ->
                   response.putGenerationsByFirstVnode(
                       sinkTask.vnodes().start(), sinkTask.generation()));
+          log.getHistory()
+              .findLastRecord()
+              .map(this::identifyCheckpoint)
+              .ifPresent(response::setHeadCheckpoint);
           return response.build();
         });
+  }
+
+  /** Returns whether an earlier leader has shown {@code checkpoint}, and the log lacks it. */
+  boolean lacksCheckpoint(ObservedCheckpoint checkpoint) {
+    return checkpoint.getTermId() != term.getFirstAssignmentVersion()
+        && log.getHistory().lacksCheckpoint(checkpoint.getEpoch(), checkpoint.getFingerprint());
+  }
+
+  private ObservedCheckpoint identifyCheckpoint(CheckpointRecord checkpoint) {
+    return ObservedCheckpoint.newBuilder()
+        .setEpoch(checkpoint.getEpoch())
+        .setFingerprint(CheckpointHistory.computeFingerprint(checkpoint))
+        .setTermId(term.getFirstAssignmentVersion())
+        .build();
   }
 
   /** A worker of an earlier release would deliver a held sink's rows unchecked. */

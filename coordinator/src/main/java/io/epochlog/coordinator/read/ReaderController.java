@@ -77,6 +77,7 @@ public final class ReaderController {
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
   private final ReadBudgetScheduler readBudget;
+  private final LogLocator locator;
   private final ConsumerController consumer;
   private final RateShares<SinkTaskSession> rateShares;
   private NavigableMap<Integer, SinkTaskSession> sinkTasksByFirstVnode = new TreeMap<>();
@@ -111,6 +112,7 @@ public final class ReaderController {
     retention = new RetentionController(term, log, sink, backgroundCommands);
     claims = new ClaimRecorder(term, log, sink, new CommandQueue(term), retention);
     this.readBudget = readBudget;
+    this.locator = locator;
     scheduler =
         new SinkTaskScheduler(
             term,
@@ -393,6 +395,10 @@ public final class ReaderController {
   private CompletableFuture<ReportSinkTaskResponse> recordSinkTaskReport(
       ReportSinkTaskRequest report) {
     SinkTaskSession sinkTask = getSinkTask(report.getSinkTask());
+    if (report.getObservedCheckpointsList().stream().anyMatch(locator::lacksCheckpoint)) {
+      sinkTask.recordMissingCheckpoint();
+      return completedFuture(FENCED.toBuilder().setCheckpointMissing(true).build());
+    }
     scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
     sinkTask.recordReport(report, truncations);
     if (!sink.getSpec().getCoordinated()) {

@@ -72,6 +72,7 @@ final class SinkTaskSession {
   private boolean pauseConfirmed;
   private boolean isFailoverSuspected;
   private boolean areCommitsSettled;
+  private boolean hasMissingCheckpoint;
   private int stalePollCount;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
@@ -199,12 +200,18 @@ final class SinkTaskSession {
     stalePollCount = stale ? stalePollCount + 1 : 0;
   }
 
+  /** Records that the sink task may hold rows that a restore of the cluster has discarded. */
+  void recordMissingCheckpoint() {
+    hasMissingCheckpoint = true;
+  }
+
   /**
-   * Returns whether the sink task must be replaced, because it is silent or reads from a stale
-   * position.
+   * Returns whether the sink task must be replaced, because it is silent, reads from a stale
+   * position or may hold discarded rows.
    */
   boolean hasFailed() {
-    return stalePollCount > MAX_STALE_POLL_COUNT
+    return hasMissingCheckpoint
+        || stalePollCount > MAX_STALE_POLL_COUNT
         || term.hasElapsed(lastReportActiveNanos, term.getOptions().sessionTimeout());
   }
 

@@ -137,7 +137,12 @@ public final class ReaderHost {
       sinkTask.closeSinkTask();
       terminations.add(sinkTask.getTermination());
     }
-    clientsBySinkId.values().removeIf(clients -> !clients.reporter().hasMembers());
+    clientsBySinkId
+        .entrySet()
+        .removeIf(
+            entry ->
+                !entry.getValue().reporter().hasMembers()
+                    && !combiners.mayHaveTables(entry.getKey()));
     assignmentsById.forEach(
         (id, assignment) ->
             sinkTasksById.computeIfAbsent(id, _ -> startSinkTask(assignment, this::createSink)));

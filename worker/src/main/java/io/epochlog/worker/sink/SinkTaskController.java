@@ -201,6 +201,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setHostUnreachable(hasUnreachableHost)
             .setMinMemoryBytes(sink.getMinLeaseBytes())
             .setCommitsSettled(sink.areCommitsSettled())
+            .addAllObservedCheckpoints(sinkTask.log().getObservedCheckpoints().listCheckpoints())
             .setProgress(committer.measureProgress());
     rateLimiter.measureDemand().ifPresent(report::setDemandedRowsPerSecond);
     boolean hasCurrentLevel =
@@ -245,6 +246,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     acknowledgedEpochSum = response.getTruncatedEpochSum();
     sink.getUsage()
         .setConnectionShare(response.hasConnectionShare() ? response.getConnectionShare() : 1);
+    sinkTask.log().getObservedCheckpoints().confirmCheckpoints(report.getObservedCheckpointsList());
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
     sinkTask.log().setMaxHistoricalReadBytes(response.getMaxHistoricalReadBytes());
     if (state instanceof Delivering
@@ -263,6 +265,11 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   public void handleFencing() {
     directive = Directive.WAIT;
     advanceState();
+  }
+
+  @Override
+  public void handleMissingCheckpoint() {
+    sinkTask.log().discardObservedCheckpoints();
   }
 
   @Override

@@ -36,6 +36,9 @@ final class SinkTaskReporter {
      * The coordinator does not know the sink task, which waits until it does or until it is closed.
      */
     void handleFencing();
+
+    /** The log lacks a checkpoint whose rows the sink task may hold, even if it is closed by now. */
+    void handleMissingCheckpoint();
   }
 
   private final ReaderContext context;
@@ -64,7 +67,7 @@ final class SinkTaskReporter {
     reportNow(member);
   }
 
-  /** The member gets no further call. */
+  /** The member gets no further report or response. */
   void removeMember(Member member) {
     members.remove(member);
     changedMembers.remove(member);
@@ -152,6 +155,9 @@ final class SinkTaskReporter {
     for (int index = 0; index < reported.size(); index++) {
       Member member = reported.get(index);
       ReportSinkTaskResponse response = responses.getSinkTasks(index);
+      if (response.getCheckpointMissing()) {
+        member.handleMissingCheckpoint();
+      }
       if (members.contains(member) && response.getFenced()) {
         member.handleFencing();
       } else if (members.contains(member)) {

@@ -60,6 +60,39 @@ class CombiningTest extends SinkTaskFixture {
   }
 
   @Test
+  void commitsNoTableOfACheckpointThatARestoreOfTheClusterHasDiscarded() {
+    SinkTaskController sinkTask = commitTwoEpochsAndCombineMore();
+    long outageBytes = server.readBytes;
+    long changeCount = sink.writtenChangeCount;
+
+    server.discardedTermId = server.termId++;
+    sink.refusing = false;
+    ingestForSeconds(10);
+    assertThat(sink.writtenChangeCount).isEqualTo(changeCount);
+
+    long restoredBytes = server.readBytes;
+    sinkTask.closeSinkTask();
+    server.sinkTaskResponse.clearTruncatedEpochSum();
+    startSinkTask(sink, server.truncation);
+    assertDeliveredWithin(20);
+    assertThat(server.readBytes - restoredBytes).as("bytes read again").isGreaterThan(outageBytes);
+  }
+
+  @Test
+  void keepsItsTablesAndOneCheckpointAcrossChangesOfLeader() {
+    commitTwoEpochsAndCombineMore();
+    for (int count = 0; count < 3; count++) {
+      server.termId++;
+      ingestForSeconds(3);
+    }
+
+    sink.refusing = false;
+
+    assertDeliveredFromMemory();
+    assertThat(server.lastReport.getObservedCheckpointsList()).hasSize(1);
+  }
+
+  @Test
   void readsOnlyTheLostCommitsAfterAFailover() {
     SinkTaskController sinkTask = commitTwoEpochsAndCombineMore();
     long outageBytes = server.readBytes;

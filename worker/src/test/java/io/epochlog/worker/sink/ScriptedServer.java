@@ -1,5 +1,6 @@
 package io.epochlog.worker.sink;
 
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochlog.core.runtime.EventLoop;
@@ -62,6 +63,11 @@ final class ScriptedServer {
   /** Answers the polls for commit tasks and the reports of their phases. */
   Function<Request, CommitTask> commitCoordinator = _ -> CommitTask.getDefaultInstance();
 
+  long termId = 1;
+
+  /** The log lacks the checkpoints of this term. */
+  long discardedTermId;
+
   ReportSinkTaskRequest lastReport = ReportSinkTaskRequest.getDefaultInstance();
   TruncationPoints truncation = TruncationPoints.getDefaultInstance();
   final Multiset<Request.BodyCase> requestCounts = HashMultiset.create();
@@ -121,6 +127,10 @@ final class ScriptedServer {
 
   private ReportSinkTaskResponse recordReport(ReportSinkTaskRequest report) {
     lastReport = report;
+    if (report.getObservedCheckpointsList().stream()
+        .anyMatch(checkpoint -> checkpoint.getTermId() == discardedTermId)) {
+      return ReportSinkTaskResponse.newBuilder().setFenced(true).setCheckpointMissing(true).build();
+    }
     sinkTaskResponse.clearClaimVerdict();
     if (report.hasClaim() && recordingClaims) {
       claimedSinkTasks.add(report.getSinkTask());
@@ -183,6 +193,8 @@ final class ScriptedServer {
     PollLogResponse.Builder response =
         PollLogResponse.newBuilder()
             .setHeadEpoch(log.headEpoch)
+            .setHeadCheckpoint(
+                ObservedCheckpoint.newBuilder().setEpoch(log.headEpoch).setTermId(termId))
             .setLastReadableEpoch(lastReadableEpoch)
             .setThroughEpoch(Math.min(lastReadableEpoch, afterEpoch + maxEpochsPerPoll))
             .setMinSequenceSum(minSequenceSum)

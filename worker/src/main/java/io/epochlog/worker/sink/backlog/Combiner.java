@@ -104,12 +104,16 @@ public final class Combiner {
     this.log = log;
     this.onChange = onChange;
     context = pool.getContext();
-    kind = new CombinerPool.TableKind(log.getSinkId(), historyId, definition);
+    kind = new CombinerPool.TableKind(log.getSinkId(), historyId, log.getObservedCheckpoints(), definition);
     inputColumns = query.getInputColumns();
     evaluator = query.createEvaluator();
     backlog = pool.addCombiner(this, kind, start);
     passes = new VnodePasses(backlog.getVnodes());
     bytesPerRow = new RowBatch(query.getOutputSchema()).getFixedMemoryBytesPerRow();
+  }
+
+  CombinerPool.TableKind getKind() {
+    return kind;
   }
 
   public CombinedBacklog getBacklog() {

@@ -1,5 +1,7 @@
 package io.epochlog.worker.sink.backlog;
 
+import java.util.stream.Stream;
+import io.epochlog.client.stream.ObservedCheckpoints;
 import com.google.common.base.Suppliers;
 import io.epochlog.client.stream.ReaderContext;
 import io.epochlog.core.id.VnodeRange;
@@ -29,8 +31,12 @@ import java.util.function.Supplier;
 public final class CombinerPool {
   private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(30);
 
-  /** What the tables of a vnode depend on. An accepted loss of checkpoints changes the history. */
-  record TableKind(String sinkId, long historyId, TableDefinition definition) {}
+  /**
+   * What the tables of a vnode depend on. An accepted loss of checkpoints changes the history, and
+   * a restore of the whole cluster replaces the observed checkpoints.
+   */
+  record TableKind(
+      String sinkId, long historyId, ObservedCheckpoints checkpoints, TableDefinition definition) {}
 
   private record ParkedVnode(TableKind kind, int vnode) {}
 
@@ -47,6 +53,13 @@ public final class CombinerPool {
     executor =
         Suppliers.memoize(
             () -> runtime.createBackgroundExecutor("combiner", runtime.getProcessorCount()));
+  }
+
+  /** Returns whether a later sink task of the sink {@code sinkId} may find tables here. */
+  public boolean mayHaveTables(String sinkId) {
+    return Stream.concat(
+            combiners.stream().map(Combiner::getKind), parked.keySet().stream().map(ParkedVnode::kind))
+        .anyMatch(kind -> kind.sinkId().equals(sinkId));
   }
 
   ReaderContext getContext() {
