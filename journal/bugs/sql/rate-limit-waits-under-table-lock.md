@@ -1,0 +1,11 @@
+# Sink tasks waited for their rate while they held the table's lock
+
+**Symptom.** An independent model tester of the main job limited a sink that groups without the log's key to 8,000 rows a second. Its four sink tasks committed about 2,000 together, and the backlog grew.
+
+**Cause.** Each transaction of such a sink locks the table. A task paced its writes inside the transaction, and the tasks that waited for the lock kept only 100 ms of their shares.
+
+**Fix.** A task with combined changes waits for the tokens of the whole transaction, and then writes it at full speed. Any task also keeps up to 4 s of tokens while it has rows and waits for the sink. That covers transactions of single rows, whose size after a filter is unknown at their start, and sinks that are serialized after a deadlock. The tester's sink then caught up within 20 s.
+
+**Cost.** Combined changes reach the server in bursts of one transaction. After a slow call, a task may write 4 s of its share at once. The mean rate keeps to the limit.
+
+**Test.** `SinkRateLimitTest`
