@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
  * <p>Addresses do not identify a shard, and each shard is claimed separately. So before its first
  * row in any shard, a sink registers in all of them, and then marks each registration as complete.
  * A sink with a complete registration in one shard and none in another does not list the latter.
- * Each write precedes a read, so at least one of two concurrent sinks sees the other.
+ * Each write precedes a read, so at least one of two concurrent sinks sees the other. One pass
+ * serves the whole sink, and its progress in the first shard shows that it has passed.
  */
 public final class ShardListCheck {
   /**
@@ -26,6 +27,15 @@ public final class ShardListCheck {
    *     registration or only one shard.
    */
   public record ShardWriters(Set<String> logIds, List<WriterRecord> comparedSinks) {}
+
+  /** Shows whether another sink task has passed the check. */
+  public interface SinkProgress {
+    /** Returns whether the shard of the claim has a complete registration of the sink's table. */
+    boolean hasCompleteRegistration() throws SinkException;
+
+    /** Returns whether the sink has stored progress in one shard. */
+    boolean hasProgress(int shardIndex) throws SinkException;
+  }
 
   /** The registrations in the shards of one sink. */
   public interface Registry {
@@ -63,13 +73,17 @@ public final class ShardListCheck {
   }
 
   /**
-   * Registers the sink in all shards, before it stores progress in one.
+   * Registers the sink in all shards, before it stores progress in one, unless {@code progress}
+   * shows that another sink task has done that.
    *
    * @throws SinkException only with {@code comparesLists}: of kind {@code REJECTED} if the lists
    *     differ, or the failure of a shard
    */
-  public void registerSink() throws SinkException {
+  public void registerSink(SinkProgress progress) throws SinkException {
     try {
+      if (claim.shardIndex() > 0 && progress.hasCompleteRegistration() && progress.hasProgress(0)) {
+        return;
+      }
       // A sink that stops here leaves no registration that would stop the other sink.
       if (comparesLists) {
         compareLists();

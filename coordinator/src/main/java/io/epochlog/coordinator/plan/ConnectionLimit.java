@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.plan;
 
+import java.util.OptionalLong;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.time.Duration;
@@ -21,6 +22,9 @@ public final class ConnectionLimit {
 
   /** Outlasts a burst of submissions, and the first reports that a new leader gets. */
   private static final long REPLAN_DELAY_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** By then the other sinks have been planned within their shares, and so has this one. */
+  private static final long MAX_QUOTA_WAIT_NANOS = 2 * REPLAN_DELAY_NANOS;
 
   private static final long MIN_SHRINK_DELAY_NANOS = Duration.ofSeconds(20).toNanos();
   private static final long MAX_SHRINK_DELAY_NANOS = Duration.ofMinutes(5).toNanos();
@@ -46,6 +50,7 @@ public final class ConnectionLimit {
   private long lastSufficientNanos;
   private long lastFitNanos;
   private boolean hasReviewedPlan;
+  private OptionalLong quotaWaitStartNanos = OptionalLong.empty();
 
   /** Creates a limit that allows every sink task until one reports a quota. */
   public ConnectionLimit(ConnectionShares shares, String sinkId) {
@@ -62,6 +67,29 @@ public final class ConnectionLimit {
           .forEach((id, count) -> quotas.add(new Quota(id, count)));
       quotasByShard.put(shardIndex, quotas);
     }
+  }
+
+  /** Records the connections that the sink holds to each shard. They expire unless renewed. */
+  public void recordConnections(int[] countsByShard, long nowNanos) {
+    quotasByShard.forEach(
+        (shardIndex, quotas) -> {
+          for (Quota quota : quotas) {
+            shares.renewConnections(
+                quota.id(), formatShardId(shardIndex), countsByShard[shardIndex], nowNanos);
+          }
+        });
+  }
+
+  /** Returns whether a new sink may open one more connection to the shard {@code shardIndex}. */
+  public boolean mayAddConnection(int shardIndex, long nowNanos) {
+    if (quotasByShard.getOrDefault(shardIndex, List.of()).stream()
+        .allMatch(quota -> shares.countConnections(quota.id()) < quota.connectionCount())) {
+      return true;
+    }
+    if (quotaWaitStartNanos.isEmpty()) {
+      quotaWaitStartNanos = OptionalLong.of(nowNanos);
+    }
+    return nowNanos - quotaWaitStartNanos.getAsLong() >= MAX_QUOTA_WAIT_NANOS;
   }
 
   /**
@@ -112,11 +140,15 @@ public final class ConnectionLimit {
               shares.renewDemand(
                   quota.id(),
                   quota.connectionCount(),
-                  sinkId + "/" + shardIndex,
+                  formatShardId(shardIndex),
                   demand,
                   nowNanos));
     }
     return leastShare;
+  }
+
+  private String formatShardId(int shardIndex) {
+    return sinkId + "/" + shardIndex;
   }
 
   /** Returns the part of the time for which a sink task may be connected. */

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.plan;
 
+import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,6 +13,10 @@ public final class ConnectionShares {
   private record Demand(int connectionCount, long renewedNanos) {}
 
   private final Map<String, Map<String, Demand>> demandsByQuotaId = new HashMap<>();
+
+  /** The connections that are open or about to be. */
+  private final Map<String, Map<String, Demand>> connectionsByQuotaId = new HashMap<>();
+
   private long lastExpiryNanos;
 
   /**
@@ -20,13 +25,7 @@ public final class ConnectionShares {
    */
   double renewDemand(
       String quotaId, int quota, String shardId, int connectionCount, long nowNanos) {
-    if (nowNanos - lastExpiryNanos >= DEMAND_EXPIRY_NANOS / 2) {
-      lastExpiryNanos = nowNanos;
-      for (Map<String, Demand> demands : demandsByQuotaId.values()) {
-        demands.values().removeIf(demand -> nowNanos - demand.renewedNanos() > DEMAND_EXPIRY_NANOS);
-      }
-      demandsByQuotaId.values().removeIf(Map::isEmpty);
-    }
+    removeExpiredEntries(nowNanos);
     Map<String, Demand> demands = demandsByQuotaId.computeIfAbsent(quotaId, _ -> new HashMap<>());
     demands.put(shardId, new Demand(connectionCount, nowNanos));
     if (demands.size() > quota) {
@@ -35,5 +34,34 @@ public final class ConnectionShares {
     return (double)
         FairShares.computeShare(
             demands.values().stream().mapToLong(Demand::connectionCount), quota);
+  }
+
+  /** Renews the number of connections that one shard of a sink holds. */
+  void renewConnections(String quotaId, String shardId, int connectionCount, long nowNanos) {
+    removeExpiredEntries(nowNanos);
+    connectionsByQuotaId
+        .computeIfAbsent(quotaId, _ -> new HashMap<>())
+        .put(shardId, new Demand(connectionCount, nowNanos));
+  }
+
+  /** Returns the connections that all sinks hold of the quota {@code quotaId}. */
+  int countConnections(String quotaId) {
+    return connectionsByQuotaId.getOrDefault(quotaId, Map.of()).values().stream()
+        .mapToInt(Demand::connectionCount)
+        .sum();
+  }
+
+  private void removeExpiredEntries(long nowNanos) {
+    if (nowNanos - lastExpiryNanos < DEMAND_EXPIRY_NANOS / 2) {
+      return;
+    }
+    lastExpiryNanos = nowNanos;
+    for (Map<String, Map<String, Demand>> byQuotaId :
+        List.of(demandsByQuotaId, connectionsByQuotaId)) {
+      for (Map<String, Demand> demands : byQuotaId.values()) {
+        demands.values().removeIf(demand -> nowNanos - demand.renewedNanos() > DEMAND_EXPIRY_NANOS);
+      }
+      byQuotaId.values().removeIf(Map::isEmpty);
+    }
   }
 }

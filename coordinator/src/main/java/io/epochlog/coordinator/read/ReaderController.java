@@ -77,6 +77,7 @@ public final class ReaderController {
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
   private final ReadBudgetScheduler readBudget;
+  private final ClaimAdmission admission;
   private final LogLocator locator;
   private final ConsumerController consumer;
   private final RateShares<SinkTaskSession> rateShares;
@@ -121,6 +122,7 @@ public final class ReaderController {
             workers.getSinkTaskMemoryShares(),
             workers.getConnectionShares(),
             readBudget);
+    admission = new ClaimAdmission(sink, scheduler);
     truncations = new TruncationQueue(log, sink, backgroundCommands, locator::announceCheckpoint);
     consumer = new ConsumerController(term, log, sink, backgroundCommands, truncations, readBudget);
     rateShares = new RateShares<>(term, () -> sinkTasks, this::describeDemand);
@@ -432,6 +434,7 @@ public final class ReaderController {
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(sinkTask.getRange()))
         .setPaused(isPaused)
+        .setClaimDeferred(!isPaused && !admission.tryAdmit(sinkTask, sinkTasks))
         .setIdle(isPaused && !sink.isPaused())
         .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())
         .setRowsPerSecond(grantRateLimit(sinkTask));

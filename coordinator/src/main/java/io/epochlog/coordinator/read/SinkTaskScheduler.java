@@ -136,6 +136,23 @@ final class SinkTaskScheduler {
     connectionLimit.recordQuota(shardIndex, report);
   }
 
+  /** Records that the admitted ones of {@code sessions} hold connections, unless they are idle. */
+  void recordConnections(List<SinkTaskSession> sessions) {
+    int[] countsByShard = new int[sink.getSpec().getShardCount()];
+    for (SinkTaskSession session : sessions) {
+      if (session.isAdmitted() && !session.isPauseConfirmed()) {
+        countsByShard[session.getSinkTask().shardIndex()]++;
+      }
+    }
+    connectionLimit.recordConnections(countsByShard, term.getActiveNanos());
+  }
+
+  /** See {@link ConnectionLimit#mayAddConnection}. */
+  boolean mayAddConnection(List<SinkTaskSession> sessions, int shardIndex) {
+    recordConnections(sessions);
+    return connectionLimit.mayAddConnection(shardIndex, term.getActiveNanos());
+  }
+
   /** See {@link ConnectionLimit#getConnectionShare}. */
   double getConnectionShare() {
     return connectionLimit.getConnectionShare();
@@ -191,6 +208,7 @@ final class SinkTaskScheduler {
             fullSpec.getShardCount(),
             Math.ceilDiv(planner.countSinkTasks(fullSpec), fullSpec.getShardCount()),
             term.getActiveNanos());
+    recordConnections(sessions);
     SinkSpec spec = connectionLimit.applyLimit(fullSpec);
     List<PlannedSinkTask> sinkTasks = Lists.transform(sessions, SinkTaskSession::getSinkTask);
     Set<WorkerIdentity> identities =

@@ -74,6 +74,11 @@ final class SinkTaskSession {
   private boolean areCommitsSettled;
   private boolean hasMissingCheckpoint;
   private int stalePollCount;
+
+  /** Empty until {@link ClaimAdmission} lets the sink task connect. */
+  private OptionalLong admissionActiveNanos = OptionalLong.empty();
+
+  private boolean hasAttemptedClaim;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
   SinkTaskSession(
@@ -95,6 +100,7 @@ final class SinkTaskSession {
     actors = group.getActorsList();
     startActiveNanos = term.getActiveNanos();
     lastReportActiveNanos = startActiveNanos;
+    hasAttemptedClaim = !sink.getClaims().encodeClaimedVnodes(sinkTask.vnodes()).isEmpty();
   }
 
   PlannedSinkTask getSinkTask() {
@@ -196,6 +202,21 @@ final class SinkTaskSession {
     pauseConfirmed = isPaused && state == SinkTaskState.SINK_TASK_PAUSED;
   }
 
+  boolean isAdmitted() {
+    return hasAttemptedClaim || admissionActiveNanos.isPresent();
+  }
+
+  void recordAdmission() {
+    admissionActiveNanos = OptionalLong.of(term.getActiveNanos());
+  }
+
+  /** Returns whether a claim of its vnodes has succeeded, failed or exceeded {@code timeout}. */
+  boolean hasFirstClaimEnded(Duration timeout) {
+    return hasAttemptedClaim
+        || (admissionActiveNanos.isPresent()
+            && term.hasElapsed(admissionActiveNanos.getAsLong(), timeout));
+  }
+
   void recordPoll(boolean stale) {
     stalePollCount = stale ? stalePollCount + 1 : 0;
   }
@@ -287,6 +308,11 @@ final class SinkTaskSession {
     lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
     state = report.getState();
     connectionFailed = report.getConnectionFailed();
+    hasAttemptedClaim |=
+        report.hasClaim()
+            || connectionFailed
+            || state == SinkTaskState.SINK_TASK_RUNNING
+            || state == SinkTaskState.SINK_TASK_STOPPED;
     isFailoverSuspected = report.getFailoverSuspected();
     areCommitsSettled = report.getCommitsSettled();
     error =

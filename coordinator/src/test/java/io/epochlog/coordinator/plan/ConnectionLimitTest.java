@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.SinkSpec;
-import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -94,15 +93,39 @@ final class ConnectionLimitTest {
     assertThat(sink.planCount).isZero();
   }
 
+  /** Each sink's first connection is needed to learn the quota. */
   @Test
   void startsNewSinksWithinTheQuota() {
     for (int index = 0; index < 10; index++) {
-      sinks.add(new PlannedSink());
+      addSink("server", 58, FULL_COUNT).limit.recordConnections(new int[] {1}, nowNanos);
     }
-    int connectionCount =
-        sinks.stream().mapToInt(sink -> sink.limit.applyLimit(SPEC).getMaxConnections()).sum();
-    ExpectedFailure.assertFailsWith(
-        "160", () -> assertThat(connectionCount).isLessThanOrEqualTo(58));
+
+    assertThat(sinks.stream().mapToInt(this::openConnections).sum()).isEqualTo(58);
+
+    advanceSeconds(4);
+    assertThat(sinks).allMatch(sink -> sink.taskCount == 5);
+    sinks.subList(0, 4).forEach(sink -> sink.limit.recordConnections(new int[] {5}, nowNanos));
+    assertThat(openConnections(sinks.getLast())).isEqualTo(5);
+  }
+
+  @Test
+  void startsANewSinkAlthoughTheOthersKeepASmallExcess() {
+    PlannedSink running = addSink("server", 16, FULL_COUNT);
+    PlannedSink added = addSink("server", 16, FULL_COUNT);
+    for (int second = 0; second <= 6; second++) {
+      running.limit.recordConnections(new int[] {FULL_COUNT}, nowNanos);
+      assertThat(added.limit.mayAddConnection(0, nowNanos)).isEqualTo(second == 6);
+      nowNanos += Duration.ofSeconds(1).toNanos();
+    }
+  }
+
+  /** Returns the connections of a sink that has one, and opens all that it may. */
+  private int openConnections(PlannedSink sink) {
+    int count = 1;
+    while (count < sink.taskCount && sink.limit.mayAddConnection(0, nowNanos)) {
+      sink.limit.recordConnections(new int[] {++count}, nowNanos);
+    }
+    return count;
   }
 
   private PlannedSink addSink(String quotaId, int quota, double load) {

@@ -219,6 +219,25 @@ class ClaimReviewTest extends StateMachineFixture {
     assertThat(claimAt.apply(410).hasAccepted()).as("with rows of the new history").isTrue();
   }
 
+  /** The whole cluster was restored, so no blob node shows the loss. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsAStoreThatWasAheadStoppedAfterTheLogHasPassedIt(boolean isTable) {
+    LongFunction<ClaimReport> createClaim =
+        sequence ->
+            isTable
+                ? ClaimReport.newBuilder().setTableRowCount(sequence).build()
+                : ClaimReport.newBuilder().setStore(PRIMARY).addNextSequences(sequence).build();
+    recordClaim(createClaim.apply(410));
+    commitEpoch();
+    commitEpoch();
+
+    assertThat(recordClaim(createClaim.apply(410)).getStopReason())
+        .contains("ahead of the log", "410", "400");
+    assertThat(recordClaim(createClaim.apply(400)).hasAccepted()).isTrue();
+    assertThat(recordClaim(createClaim.apply(410)).hasAccepted()).isTrue();
+  }
+
   private ClaimVerdict claimVnodes(StoreIdentityMessage store, long nextSequence) {
     return recordClaim(
         ClaimReport.newBuilder().setStore(store).addNextSequences(nextSequence).build());

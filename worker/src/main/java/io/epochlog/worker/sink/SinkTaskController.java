@@ -55,7 +55,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
 
   /** What the coordinator or the worker last asked of the sink task. */
   private enum Directive {
-    /** The coordinator does not know the sink task. */
+    /** The coordinator does not know the sink task, or has deferred its first claim. */
     WAIT,
     RUN,
     PAUSE,
@@ -240,7 +240,11 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
 
   @Override
   public void handleResponse(ReportSinkTaskRequest report, ReportSinkTaskResponse response) {
-    directive = response.getPaused() ? Directive.PAUSE : Directive.RUN;
+    if (response.getClaimDeferred()) {
+      directive = Directive.WAIT;
+    } else {
+      directive = response.getPaused() ? Directive.PAUSE : Directive.RUN;
+    }
     isPauseRequested = response.getPaused() && !response.getIdle();
     retentionTimeMillis = response.getRetentionTimeMs();
     acknowledgedEpochSum = response.getTruncatedEpochSum();

@@ -29,6 +29,19 @@ class PausedStartTest extends SinkTaskFixture {
   }
 
   @Test
+  void opensNoConnectionWhileItsFirstClaimIsDeferred() {
+    server.sinkTaskResponse.setClaimDeferred(true);
+    log.commitEpochs(1, 1);
+    startSinkTask();
+    runForSeconds(10);
+    assertThat(sink.claimCount).isZero();
+
+    server.sinkTaskResponse.setClaimDeferred(false);
+
+    assertDeliveredWithin(1);
+  }
+
+  @Test
   void showsABusyTargetOnlyOnceAnIdleSinkTaskIsPausedOnRequest() {
     startSinkTask();
     runForSeconds(2);

@@ -1,5 +1,11 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.rpc.proto.WriterRecord;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Set;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Arrays;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipChecks;
@@ -21,6 +27,10 @@ import java.util.Optional;
  * two sinks that start in different shards, at least one sees the other, and stops or fences it.
  */
 final class ForeignWriterCheck {
+  private interface Visitor {
+    void visitLocation(TargetLocation location) throws SQLException, SinkException;
+  }
+
   private final SqlSinkOptions options;
   private final SinkClaim claim;
   private final KnownSinks knownSinks;
@@ -34,51 +44,110 @@ final class ForeignWriterCheck {
     job = OwnershipChecks.fetchJob(claim);
   }
 
-  void checkOtherShards(TargetLocation own, ShardCheck scope) throws SinkException {
-    ShardReader reader = own.reader();
-    for (int shardIndex : ShardListCheck.listShardIndexes(claim, options.shardCount())) {
-      if (shardIndex == claim.shardIndex()) {
-        continue;
-      }
-      boolean isRequired = scope == ShardCheck.SHARD_CHECK_ALL;
-      try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
-        isRequired = true;
-        if (connection != null) {
-          TargetLocation other = TargetLocation.resolveLocation(reader, connection, options);
-          checkShard(other, shardIndex);
-          if (options.mode() != WriteMode.APPEND && !own.hasProgress(claim)) {
-            requireCommonWriter(own, other);
-            requireCommonWriter(other, own);
-          }
-        }
-      } catch (SQLException | SinkException e) {
-        if (isRequired) {
-          throw new SinkException(
-              e instanceof SinkException failure ? failure.getKind() : SinkException.Kind.RETRYABLE,
-              "comparing the sink's input with the writers of shard %d: %s"
-                  .formatted(shardIndex, e.getMessage()),
-              e);
-        }
+  /**
+   * Returns whether a new sink has committed rows in its first shard, after this check with the
+   * input of {@code ownRecord}. A claim without rows would not suffice, because another cluster
+   * fences it and goes on.
+   */
+  boolean hasPassedInFirstShard(TargetLocation own, WriterRecord ownRecord)
+      throws SQLException, SinkException {
+    if (claim.shardIndex() == 0 || own.hasProgress(claim)) {
+      return false;
+    }
+    AtomicBoolean hasPassed = new AtomicBoolean();
+    visitShard(
+        own.reader(),
+        0,
+        ownRecord.getPendingShardCheck(),
+        first -> hasPassed.set(hasCheckedRows(first, ownRecord.getInputDigest())));
+    return hasPassed.get();
+  }
+
+  private boolean hasCheckedRows(TargetLocation location, long inputDigest) throws SQLException {
+    if (!location.hasProgress(claim) || !location.hasCommittedRows(claim)) {
+      return false;
+    }
+    return new WriterRows(location.connection(), location.progressTable())
+        .readRows(claim.sinkId()).stream()
+            .limit(1)
+            .anyMatch(
+                row ->
+                    !row.isFenced()
+                        && row.record().getInputDigest() == inputDigest
+                        && row.record().getPendingShardCheck() == ShardCheck.SHARD_CHECK_NONE);
+  }
+
+  void checkOtherShards(TargetLocation own, ShardCheck scope) throws SQLException, SinkException {
+    boolean comparesWriters = options.mode() != WriteMode.APPEND && !own.hasProgress(claim);
+    Map<String, TableWriter> previousByLogId = new LinkedHashMap<>();
+    int[] otherIndexes =
+        Arrays.stream(ShardListCheck.listShardIndexes(claim, options.shardCount()))
+            .filter(shardIndex -> shardIndex != claim.shardIndex())
+            .toArray();
+    for (int shardIndex : otherIndexes) {
+      visitShard(
+          own.reader(),
+          shardIndex,
+          scope,
+          other -> {
+            checkShard(other, shardIndex);
+            if (comparesWriters) {
+              addPreviousWriter(other, previousByLogId);
+            }
+          });
+    }
+    if (comparesWriters) {
+      addPreviousWriter(own, previousByLogId);
+    }
+    if (!previousByLogId.isEmpty()) {
+      requireWriters(own, previousByLogId);
+      for (int shardIndex : otherIndexes) {
+        visitShard(own.reader(), shardIndex, scope, other -> requireWriters(other, previousByLogId));
       }
     }
   }
 
-  /** Stops if a job with rows in {@code written} has sent the keys of {@code shard} elsewhere. */
-  private void requireCommonWriter(TargetLocation written, TargetLocation shard)
+  /** Skips a shard without a database, and one that is unreachable unless {@code scope} has all. */
+  private void visitShard(ShardReader reader, int shardIndex, ShardCheck scope, Visitor visitor)
+      throws SinkException {
+    boolean isRequired = scope == ShardCheck.SHARD_CHECK_ALL;
+    try (Connection connection = reader.openConnection(shardIndex).orElse(null)) {
+      isRequired = true;
+      if (connection != null) {
+        visitor.visitLocation(TargetLocation.resolveLocation(reader, connection, options));
+      }
+    } catch (SQLException | SinkException e) {
+      if (isRequired) {
+        throw new SinkException(
+            e instanceof SinkException failure ? failure.getKind() : SinkException.Kind.RETRYABLE,
+            "comparing the sink's input with the writers of shard %d: %s"
+                .formatted(shardIndex, e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  private void addPreviousWriter(TargetLocation shard, Map<String, TableWriter> writersByLogId)
+      throws SQLException {
+    if (shard.hasTable(shard.table())) {
+      new TableWriters(shard, knownSinks)
+          .findPreviousWriter(claim)
+          .ifPresent(writer -> writersByLogId.putIfAbsent(writer.record().getLogId(), writer));
+    }
+  }
+
+  /** Stops if a job with rows in some shard has sent the keys of {@code shard} elsewhere. */
+  private void requireWriters(TargetLocation shard, Map<String, TableWriter> writersByLogId)
       throws SQLException, SinkException {
-    TableWriter previous =
-        written.hasTable(written.table())
-            ? new TableWriters(written, knownSinks).findPreviousWriter(claim).orElse(null)
-            : null;
-    if (previous != null
-        && !SqlShardRegistry.readLocation(shard, knownSinks)
-            .logIds()
-            .contains(previous.record().getLogId())) {
-      throw OwnershipChecks.createStop(
-          claim,
-          "%s has written table %s in only some of this sink's shards, so its other keys may be in a shard that this sink lacks. List that sink's shards, unless the jobs have no key in common"
-              .formatted(previous.describeSink(), written.table()),
-          SharingRules.REPLAY_OPTION);
+    Set<String> logIds = SqlShardRegistry.readLocation(shard, knownSinks).logIds();
+    for (TableWriter previous : writersByLogId.values()) {
+      if (!logIds.contains(previous.record().getLogId())) {
+        throw OwnershipChecks.createStop(
+            claim,
+            "%s has written table %s in only some of this sink's shards, so its other keys may be in a shard that this sink lacks. List that sink's shards, unless the jobs have no key in common"
+                .formatted(previous.describeSink(), shard.table()),
+            SharingRules.REPLAY_OPTION);
+      }
     }
   }
 

@@ -23,11 +23,40 @@ import java.util.Set;
  */
 record SqlShardRegistry(
     SqlSession session,
+    TargetLocation ownLocation,
     SqlSinkOptions options,
     SinkClaim claim,
     KnownSinks knownSinks,
     boolean createsTables)
-    implements ShardListCheck.Registry {
+    implements ShardListCheck.Registry, ShardListCheck.SinkProgress {
+  @Override
+  public boolean hasCompleteRegistration() throws SinkException {
+    TableName progressTable = ownLocation.progressTable();
+    try {
+      return new WriterRows(ownLocation.connection(), progressTable)
+          .readRegistrations().stream()
+              .anyMatch(
+                  row ->
+                      row.index() == WriterRows.COMPLETE_REGISTRATION_INDEX
+                          && row.record().getSinkId().equals(claim.sinkId().toString())
+                          && WriterRows.getTable(row.record(), progressTable)
+                              .equals(ownLocation.table()));
+    } catch (SQLException e) {
+      throw createShardError(claim.shardIndex(), e);
+    }
+  }
+
+  @Override
+  public boolean hasProgress(int shardIndex) throws SinkException {
+    try (Connection connection = session.getShardReader().openConnection(shardIndex).orElse(null)) {
+      return connection != null
+          && TargetLocation.resolveLocation(session.getShardReader(), connection, options)
+              .hasProgress(claim);
+    } catch (SQLException e) {
+      throw createShardError(shardIndex, e);
+    }
+  }
+
   @Override
   public void writeRegistration(WriterRecord record, boolean isComplete) throws SinkException {
     int shardIndex = record.getShardIndex();

@@ -97,7 +97,7 @@ final class TableOwnership {
         unrecordedCheck.checkClaim(wasAccepted);
         List<WriterRows.Row> ownRows = readOwnRows();
         if ((isCurrent(ownRows) || tryAcquireTable(ownRows, start, wasAccepted))
-            && tryCheckOtherShards()) {
+            && tryCheckOtherShards(wasAccepted)) {
           registerShardList(wasAccepted);
           return;
         }
@@ -121,8 +121,8 @@ final class TableOwnership {
         && !location.hasProgress(claim)) {
       boolean isNewSink = ShardListCheck.isComparisonRequired(claim, wasAccepted);
       SqlShardRegistry registry =
-          new SqlShardRegistry(session, options, claim, fetchKnownSinks(), isNewSink);
-      new ShardListCheck(claim, options.shardCount(), registry, isNewSink).registerSink();
+          new SqlShardRegistry(session, location, options, claim, fetchKnownSinks(), isNewSink);
+      new ShardListCheck(claim, options.shardCount(), registry, isNewSink).registerSink(registry);
     }
   }
 
@@ -135,13 +135,17 @@ final class TableOwnership {
   }
 
   /** Returns false if another reader has recorded other input in the meantime. */
-  private boolean tryCheckOtherShards() throws SQLException, SinkException {
+  private boolean tryCheckOtherShards(boolean wasAccepted) throws SQLException, SinkException {
     List<WriterRows.Row> checkedRows = options.shardCount() == 1 ? List.of() : readOwnRows();
     ShardCheck scope = getPendingShardCheck(checkedRows);
     if (scope == ShardCheck.SHARD_CHECK_NONE) {
       return true;
     }
-    new ForeignWriterCheck(options, claim, fetchKnownSinks()).checkOtherShards(location, scope);
+    ForeignWriterCheck check = new ForeignWriterCheck(options, claim, fetchKnownSinks());
+    if (!ShardListCheck.isComparisonRequired(claim, wasAccepted)
+        || !check.hasPassedInFirstShard(location, checkedRows.getFirst().record())) {
+      check.checkOtherShards(location, scope);
+    }
     location.beginRecordTransaction();
     WriterRows.Row own = Iterables.getFirst(readOwnRows(), null);
     if (own == null

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sqlite;
 
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -131,6 +132,30 @@ final class SqliteShardOwnershipTest {
     assertThatThrownBy(() -> commitRow(single, 0)).hasMessageContaining("1 of the 2 shards");
     single.declareRowsMoved();
     commitRow(single, 0);
+  }
+
+  @Test
+  void readsOnlyTheFirstShardOnceTheSinkHasRowsThere() throws Exception {
+    FakeJob job = submitJobWithMode("upsert", "b", "c.db", "d.db", "e.db");
+    try (SinkDriver driver = job.createDriver(0)) {
+      driver.claimVnodes();
+    }
+    Files.writeString(directory.resolve("e.db"), "not a database".repeat(100));
+    assertThatThrownBy(() -> commitRow(job, 1)).hasMessageContaining("writers of shard 2");
+
+    commitRow(job, 0);
+
+    commitRow(job, 1);
+  }
+
+  /** The later shards rely on this check, so it covers every pair of shards. */
+  @Test
+  void stopsInTheFirstShardAtAWriterThatOnlyOtherShardsShowToBePartial() throws Exception {
+    commitRow(submitJobWithMode("upsert", "a", "a.db", "b.db"), 1);
+    FakeJob wider = submitJobWithMode("upsert", "b", "a.db", "b.db", "c.db");
+    Files.createFile(directory.resolve("c.db"));
+
+    assertThatThrownBy(() -> commitRow(wider, 0)).hasMessageContaining("has written table");
   }
 
   @RepeatedTest(10)

@@ -45,7 +45,7 @@ final class ValkeyConnection implements SinkConnection {
   /** Bounds the changes of a script that are in the heap at once, and those that await a pair. */
   private static final int PART_HEAP_BYTES = 256 << 10;
 
-  private static final String SEQUENCE_SUM_FIELD = "sequence_sum";
+  static final String SEQUENCE_SUM_FIELD = "sequence_sum";
 
   private final ValkeyOptions options;
   private final SinkClaim claim;
@@ -295,12 +295,13 @@ final class ValkeyConnection implements SinkConnection {
     }
     new KeySpaceOwnership(client, options, claim, stepListener).acquireKeySpace(initial);
     if (initial.stream().noneMatch(VnodeProgress::isMissing) && client.hlen(progressKey) == 0) {
+      ValkeyShardRegistry registry = new ValkeyShardRegistry(client, options, claim, stepListener);
       new ShardListCheck(
               claim,
               options.shards().size(),
-              new ValkeyShardRegistry(options, claim, stepListener),
+              registry,
               ShardListCheck.isComparisonRequired(claim, wasAccepted))
-          .registerSink();
+          .registerSink(registry);
     }
     CountLayouts.registerLayouts(client, options);
     return succession.limitStart(client, initial, hasProgress);

@@ -17,10 +17,24 @@ import java.util.function.Consumer;
 import redis.clients.jedis.Jedis;
 
 /** Keeps the registrations of a {@link ShardListCheck} in two hashes of each server. */
-record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
-    implements ShardListCheck.Registry {
+record ValkeyShardRegistry(Jedis ownClient, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
+    implements ShardListCheck.Registry, ShardListCheck.SinkProgress {
   private static final String REGISTERED_KEY = KeySpace.RESERVED_PREFIX + "registrations";
   private static final String COMPLETE_KEY = KeySpace.RESERVED_PREFIX + "complete-registrations";
+
+  @Override
+  public boolean hasCompleteRegistration() {
+    return ownClient.hexists(
+        COMPLETE_KEY, RecordedWriter.formatField(claim.sinkId(), options.keySpace()));
+  }
+
+  @Override
+  public boolean hasProgress(int shardIndex) throws SinkException {
+    String progressKey = options.keySpace().formatProgressKey(claim.sinkId().toString());
+    stepListener.accept("reading the progress in " + options.shards().get(shardIndex));
+    return runCall(
+        shardIndex, client -> client.hexists(progressKey, ValkeyConnection.SEQUENCE_SUM_FIELD));
+  }
 
   @Override
   public void writeRegistration(WriterRecord record, boolean isComplete) throws SinkException {
@@ -29,14 +43,25 @@ record ValkeyShardRegistry(ValkeyOptions options, SinkClaim claim, Consumer<Stri
     byte[] value =
         record.toBuilder().setTableName(options.keySpace().prefix()).build().toByteArray();
     stepListener.accept("registering in " + options.shards().get(record.getShardIndex()));
-    ValkeySession.runOnce(
-        options, record.getShardIndex(), client -> client.hset(key, field, value));
+    runCall(record.getShardIndex(), client -> client.hset(key, field, value));
   }
 
   @Override
   public ShardWriters readWriters(int shardIndex) throws SinkException {
     stepListener.accept("reading the writers of " + options.shards().get(shardIndex));
-    return ValkeySession.runOnce(options, shardIndex, this::readServer);
+    return runCall(shardIndex, this::readServer);
+  }
+
+  private <T> T runCall(int shardIndex, ValkeySession.Call<T> call) throws SinkException {
+    if (shardIndex != claim.shardIndex()) {
+      return ValkeySession.runOnce(options, shardIndex, call);
+    }
+    try {
+      return call.runCommands(ownClient);
+    } catch (IOException e) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE, options.shards().get(shardIndex) + ": " + e.getMessage(), e);
+    }
   }
 
   private ShardWriters readServer(Jedis client) throws IOException, SinkException {

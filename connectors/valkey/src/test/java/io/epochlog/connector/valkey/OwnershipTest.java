@@ -10,7 +10,6 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.io.StringReader;
@@ -153,7 +152,6 @@ class OwnershipTest extends ValkeyFixture {
     claimVnodes(second.createDriver(1));
   }
 
-  /** Each sink task visits each shard four times. The SQL sinks share that check. */
   @Test
   void startsAShardedSinkWithAFewConnectionsForEachShard() throws Exception {
     FakeCatalog.FakeJob job = submitShardedJob(catalog, "a", 0, 1, 2, 3);
@@ -167,8 +165,7 @@ class OwnershipTest extends ValkeyFixture {
     Properties statistics = new Properties();
     statistics.load(new StringReader(client.info("stats")));
     int connectionCount = Integer.parseInt(statistics.getProperty("total_connections_received"));
-    ExpectedFailure.assertFailsWith(
-        "68", () -> assertThat(connectionCount).isLessThanOrEqualTo(4 * 5));
+    assertThat(connectionCount).isLessThanOrEqualTo(4 * 5);
   }
 
   private FakeCatalog.FakeJob submitShardedJob(
