@@ -68,12 +68,23 @@ class SinkCommitTest {
 
   @Test
   void stopsWhenTheTableHoldsRowsThatTheLogLacks() {
-    commitEpochs(2);
+    commitEpochs(5);
 
     reportStagedRows(finishTask(pollTask(), 2, 5));
 
     assertThat(getSink().getState()).isEqualTo("stopped");
     assertThat(getSink().getLastError()).contains("holds 5 rows up to epoch 2, and the log has 2");
+    assertThat(getSink().getTruncatedEpoch()).isZero();
+  }
+
+  @Test
+  void stopsAtTheClaimWhenTheTableHoldsMoreRowsThanTheWholeLog() {
+    commitEpochs(2);
+
+    finishTask(pollTask(), 2, 5);
+
+    assertThat(getSink().getState()).isEqualTo("stopped");
+    assertThat(getSink().getLastError()).contains("holds 5 rows of this sink, but the log had 2");
     assertThat(getSink().getTruncatedEpoch()).isZero();
   }
 

@@ -151,11 +151,11 @@ final class SqliteShardOwnershipTest {
   /** The later shards rely on this check, so it covers every pair of shards. */
   @Test
   void stopsInTheFirstShardAtAWriterThatOnlyOtherShardsShowToBePartial() throws Exception {
-    commitRow(submitJobWithMode("upsert", "a", "a.db", "b.db"), 1);
-    FakeJob wider = submitJobWithMode("upsert", "b", "a.db", "b.db", "c.db");
+    commitRow(submitJobWithMode("upsert", "a", "a.db", "b.db", "d.db"), 1);
+    FakeJob partial = submitJobWithMode("upsert", "b", "a.db", "b.db", "c.db");
     Files.createFile(directory.resolve("c.db"));
 
-    assertThatThrownBy(() -> commitRow(wider, 0)).hasMessageContaining("has written table");
+    assertThatThrownBy(() -> commitRow(partial, 0)).hasMessageContaining("has written table");
   }
 
   @RepeatedTest(10)

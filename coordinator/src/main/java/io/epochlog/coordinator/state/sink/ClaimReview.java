@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state.sink;
 
+import java.util.function.IntToLongFunction;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.state.LogState;
@@ -93,6 +94,7 @@ public final class ClaimReview {
           || sink.getOptionHistory().isChangedBy(vnodes, claim);
     }
     return isFailover()
+        || needsSequenceLimit()
         || (verdict.hasStopReason() && (!claims.isContradicted(vnodes) || revealsSibling()));
   }
 
@@ -118,6 +120,9 @@ public final class ClaimReview {
       sink.getReaders().endGeneration();
     } else if (verdict.hasStopReason()) {
       claims.recordContradiction(vnodes);
+      if (needsSequenceLimit()) {
+        claims.limitSequences(vnodes, log.getSaved().getSequences(vnodes));
+      }
       if (findReplacement().isPresent()) {
         claims.cancelFailover(vnodes);
       }
@@ -263,15 +268,32 @@ public final class ClaimReview {
 
   /** The log reuses the epochs and sequences of lost checkpoints, so later it cannot tell. */
   private Optional<String> findRowsOfLostCheckpoints() {
+    return findRowsBeyond(claims::getSequenceLimit).or(this::findRowsBeyondLog);
+  }
+
+  /** After a restore of the whole cluster, only such a claim shows that checkpoints were lost. */
+  private Optional<String> findRowsBeyondLog() {
+    return level.isAtLeast(FeatureLevel.V0_5)
+        ? findRowsBeyond(log.getSaved()::getSequence)
+        : Optional.empty();
+  }
+
+  private boolean needsSequenceLimit() {
+    return verdict.hasStopReason()
+        && findRowsBeyond(claims::getSequenceLimit).isEmpty()
+        && findRowsBeyondLog().isPresent();
+  }
+
+  private Optional<String> findRowsBeyond(IntToLongFunction limitByVnode) {
     String message =
-        "the sink is ahead of the log: %s when the loss of checkpoints was accepted; restore the sink's rows and progress from one backup that is not later than that";
+        "the sink is ahead of the log: %s after it had lost checkpoints; restore the sink's rows and progress from one backup that is not later than that";
     if (claim.hasTableRowCount()) {
       // The claims of a table cover all vnodes, so all have a limit or none.
-      if (claims.getSequenceLimit(0) == Long.MAX_VALUE) {
+      if (limitByVnode.applyAsLong(0) == Long.MAX_VALUE) {
         return Optional.empty();
       }
       long maxRowCount =
-          IntStream.range(vnodes.start(), vnodes.end()).mapToLong(claims::getSequenceLimit).sum()
+          IntStream.range(vnodes.start(), vnodes.end()).mapToLong(limitByVnode).sum()
               - sink.getStartingRowCount();
       return claim.getTableRowCount() <= maxRowCount
           ? Optional.empty()
@@ -282,12 +304,12 @@ public final class ClaimReview {
     }
     for (int index = 0; index < claim.getNextSequencesCount(); index++) {
       int vnode = vnodes.start() + index;
-      if (claim.getNextSequences(index) > claims.getSequenceLimit(vnode)) {
+      if (claim.getNextSequences(index) > limitByVnode.applyAsLong(vnode)) {
         return Optional.of(
             message.formatted(
                 "vnode %d is at sequence %d, but the log ended at sequence %d"
                     .formatted(
-                        vnode, claim.getNextSequences(index), claims.getSequenceLimit(vnode))));
+                        vnode, claim.getNextSequences(index), limitByVnode.applyAsLong(vnode))));
       }
     }
     return Optional.empty();

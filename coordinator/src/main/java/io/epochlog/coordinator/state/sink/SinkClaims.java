@@ -34,7 +34,7 @@ public final class SinkClaims {
   private final BitSet trusted;
 
   /**
-   * For each vnode, where the log ended at an accepted loss of checkpoints, or {@code
+   * For each vnode, where the log ended when a loss of checkpoints was accepted or a claim was ahead, or {@code
    * Long.MAX_VALUE} once a claim has been accepted since. A store beyond it holds lost rows. Empty
    * if no vnode has a limit.
    */
@@ -133,11 +133,20 @@ public final class SinkClaims {
   /** Refuses each vnode's claims beyond {@code sequences}, until one has been accepted. */
   @StateMachineOnly
   public void limitSequences(List<Long> sequences) {
+    limitSequences(allVnodes, sequences);
+    requireNewClaims();
+  }
+
+  /** Limits only {@code range}, whose sink task is stopped. {@code sequences} start there. */
+  void limitSequences(VnodeRange range, List<Long> sequences) {
     sequenceLimits =
         IntStream.range(0, allVnodes.end())
-            .mapToLong(vnode -> Math.min(getSequenceLimit(vnode), sequences.get(vnode)))
+            .mapToLong(
+                vnode ->
+                    range.contains(vnode)
+                        ? Math.min(getSequenceLimit(vnode), sequences.get(vnode - range.start()))
+                        : getSequenceLimit(vnode))
             .toArray();
-    requireNewClaims();
   }
 
   long getSequenceLimit(int vnode) {
