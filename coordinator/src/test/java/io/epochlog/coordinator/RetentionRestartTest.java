@@ -1,5 +1,6 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.state.LogState;
@@ -79,6 +80,22 @@ class RetentionRestartTest {
     coordinator.startDelivery();
     coordinator.runFor(Duration.ofSeconds(20));
     assertThat(coordinator.getJob().getRetainedBytes()).isZero();
+  }
+
+  @Test
+  void countsARowTowardTheShareWhileARewindKeepsItFromBeingReleased() {
+    long capBytes = 1L << 38;
+    holdRowUnderLongRetention(Duration.ofSeconds(50));
+    coordinator.call(
+        Request.newBuilder()
+            .setUpdateJob(
+                UpdateJobRequest.newBuilder().setJobName("job").setBacklogCapBytes(capBytes)));
+    rewindSink(1);
+
+    coordinator.runFor(Duration.ofSeconds(50));
+    assertThat(coordinator.getJob().getDiskShareBytes() - capBytes * 5 / 4).isEqualTo(ROW_BYTES);
+    coordinator.runFor(Duration.ofSeconds(25));
+    assertThat(coordinator.getJob().getDiskShareBytes() - capBytes * 5 / 4).isZero();
   }
 
   @Test

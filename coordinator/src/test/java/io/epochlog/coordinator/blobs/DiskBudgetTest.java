@@ -173,6 +173,7 @@ class DiskBudgetTest {
     Usage sharded = new Usage(2000, 2500, /* undeliveredBytes= */ 625, 0, 0, 0, 0, false);
     DiskBudget budget = divideDisks(createUsage(Long.MAX_VALUE, 0, 0), sharded);
 
+    assertThat(budget.getAllocation(1).limitBytes()).as("the cap and a quarter").isEqualTo(2500);
     ExpectedFailure.assertFailsWith(
         "throttled below the cap",
         () ->
@@ -188,6 +189,8 @@ class DiskBudgetTest {
     DiskBudget.Allocation allocation =
         divideDisks(createUsage(Long.MAX_VALUE, 0, 0), staging).getAllocation(1);
 
+    assertThat(allocation.limitBytes()).as("the cap and a quarter").isEqualTo(1000);
+    assertThat(allocation.overdraftBytes()).as("one commit reserve").isEqualTo(200);
     ExpectedFailure.assertFailsWith(
         "space for the checkpoint",
         () ->

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
@@ -26,6 +27,20 @@ class LostZoneBudgetTest {
     Usage backlog = new Usage(4096, MINIMUM_LIMIT_KIB, MINIMUM_LIMIT_KIB, 0, 0, 0, 0, false);
 
     assertThat(computeAllocation(backlog).availableBytes()).isZero();
+  }
+
+  @Test
+  void admitsAJobUpToItsShareAfterRepairsHaveFilledTheOtherZones() {
+    DiskBudget.Allocation allocation =
+        computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, false));
+
+    assertThat(allocation.availableBytes()).isEqualTo(MINIMUM_LIMIT_KIB);
+    ExpectedFailure.assertFailsWith(
+        "space for the share",
+        () ->
+            assertThat(allocation.availableBytes())
+                .as("space for the share")
+                .isGreaterThanOrEqualTo(allocation.shareBytes()));
   }
 
   private static DiskBudget.Allocation computeAllocation(Usage job) {

@@ -1,5 +1,6 @@
 package io.epochlog.worker.sink;
 
+import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
@@ -243,6 +244,25 @@ class LogDeliveryTest extends SinkTaskFixture {
     server.firstTailEpoch = 3;
     assertDeliveredWithin(200);
     assertThat(server.historicalBytes).isGreaterThan(log.getTotalBytes() * 3 / 4);
+  }
+
+  /** Each block has the rows of all eight vnodes. */
+  @Test
+  void spendsReadBudgetOnlyForItsOwnVnodes() {
+    log.blockBytes = 1 << 20;
+    log.commitEpochs(10, 5);
+    server.firstTailEpoch = 11;
+    startSinkTask(sink, log.getPoints(new VnodeRange(0, 1), 0));
+    runForSeconds(5);
+
+    assertThat(sink.committedRowCount).isEqualTo(50);
+    assertThat(server.historicalBytes).isLessThanOrEqualTo(log.getTotalBytes());
+    ExpectedFailure.assertFailsWith(
+        "bytes for one vnode",
+        () ->
+            assertThat(server.historicalBytes)
+                .as("bytes for one vnode")
+                .isLessThan(log.getTotalBytes() / 2));
   }
 
   @Test

@@ -259,6 +259,7 @@ class SourcePollingTest {
     limited.source.afterPoll = appendLargeRow;
     limited.runForMillis(1000);
 
+    assertThat(heldBytes.get()).as("one large row for each job").isLessThan(17 << 20);
     assertFailsWith(
         "heap of the running polls",
         () ->
