@@ -12,4 +12,4 @@
 
 **Limit.** The job still writes at most that free space, and what it already holds, in about 75 s.
 
-**Test.** `LostZoneBudgetTest.admitsAJobInsideItsShareAfterRepairsHaveFilledTheOtherZones`.
+**Tests.** `LostZoneBudgetTest.admitsAJobInsideItsShareAfterRepairsHaveFilledTheOtherZones`, and for the limit the expected failure `admitsAJobUpToItsShareAfterRepairsHaveFilledTheOtherZones`.

@@ -15,4 +15,4 @@
 
 **Tests.** `RetentionRestartTest.shortensALongRetentionInAnOutageThatFollowsRewinds` fails without the fix. `keepsARowOnFullDisksUnlessTheSinkHasHeldItForAMinuteWithoutARewind` checks the opposite bound.
 
-**Still open.** In the first setup, where 60 s of rows take over half of the share, the backlog now reaches 8.8 MiB of 16. A run without the rewind reached the cap. The probable cause is that snapshots of that age are up to 30 s apart, and that confirmations after the rewind do not count. This was not verified.
+**The share omitted the rows that a restart keeps.** In the first setup, the backlog then reached 8.8 MiB of 16. For up to a minute after a rewind, confirmations make no further row releasable, but the budget counted them as if they did. So up to two minutes of rows stayed in a share that was sized for one. The budget now uses the same time as the release, which reverses the second row above: those bytes are held either way, and leaving them out only hid them from the share and from the effective cap. `RetentionRestartTest.countsARowTowardTheShareWhileARewindKeepsItFromBeingReleased` fails without that. The run on real processes was not repeated. Disks that cannot hold the cap and those rows still limit the job, as its status says.

@@ -118,13 +118,11 @@ public final class Retention {
 
   /**
    * Returns the stored bytes from the start of the log to the newest snapshot that every vnode has
-   * held for the default retention. A restart delays the release of only the newest of them, and is
-   * ignored so that it does not change the shares of the disks.
+   * held for the default retention, before the last restart or since.
    */
   public long getReleasableEndBytes() {
     if (releasableEndBytes.isEmpty()) {
-      releasableEndBytes =
-          OptionalLong.of(findSnapshotEndBytes(computeDefaultRetentionStartMillis()));
+      releasableEndBytes = OptionalLong.of(findSnapshotEndBytes(computeReleasableTimeMillis()));
     }
     return Math.max(getReleasedBytes(), releasableEndBytes.getAsLong());
   }
@@ -253,16 +251,14 @@ public final class Retention {
 
   /** Counts the retention of every retained row from {@code startTimeMillis} at the earliest. */
   void restartRetention(long startTimeMillis) {
-    long heldSinceMillis = computeDefaultRetentionStartMillis();
-    if (heldSinceMillis >= restartTimeMillis) {
-      releasableTimeMillis = heldSinceMillis;
-    }
+    releasableTimeMillis = computeReleasableTimeMillis();
     restartTimeMillis = Math.max(restartTimeMillis, startTimeMillis);
   }
 
-  /** Returns the time that lies one default retention before the oldest vnode confirmation. */
-  private long computeDefaultRetentionStartMillis() {
-    return Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
+  /** Returns the time of the newest snapshots that a shortage of space can release. */
+  private long computeReleasableTimeMillis() {
+    long heldSinceMillis = Longs.min(confirmedTimesMillis) - DEFAULT_DURATION.toMillis();
+    return heldSinceMillis >= restartTimeMillis ? heldSinceMillis : releasableTimeMillis;
   }
 
   private long getStartTimeMillis(RetentionSnapshot snapshot) {
