@@ -1,9 +1,8 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.coordinator.state.VnodeCounters;
-import java.util.Comparator;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.coordinator.state.VnodeCounters;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -16,6 +15,7 @@ import io.epochlog.rpc.proto.SourceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,9 +54,11 @@ class LimitDivisionTest {
     coordinator = new ScriptedCoordinator(job -> job.setBacklogCapBytes(25_000));
     coordinator.commitBlob(10_000);
 
-    long idleLimitBytes = pollWriter("worker-1", PollWriterRequest.newBuilder()).getCreditLimitBytes();
+    long idleLimitBytes =
+        pollWriter("worker-1", PollWriterRequest.newBuilder()).getCreditLimitBytes();
     pollWriter("worker-1", PollWriterRequest.newBuilder().setHeldCreditBytes(idleLimitBytes));
-    long busyLimitBytes = pollWriter("worker-0", PollWriterRequest.newBuilder()).getCreditLimitBytes();
+    long busyLimitBytes =
+        pollWriter("worker-0", PollWriterRequest.newBuilder()).getCreditLimitBytes();
 
     assertThat(idleLimitBytes).isPositive();
     assertThat(busyLimitBytes - 10_000).isGreaterThan(14_000);

@@ -27,7 +27,8 @@ class RestoredClusterTest {
     sinkTask = getFirstSinkTask();
     observed =
         coordinator
-            .call(Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)))
+            .call(
+                Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)))
             .getPollLog()
             .getHeadCheckpoint();
     coordinator.restartLeadership();

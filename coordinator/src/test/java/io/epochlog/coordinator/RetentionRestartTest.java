@@ -1,6 +1,5 @@
 package io.epochlog.coordinator;
 
-import io.epochlog.rpc.proto.UpdateJobRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.state.LogState;
@@ -11,6 +10,7 @@ import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

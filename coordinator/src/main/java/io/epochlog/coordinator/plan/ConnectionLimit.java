@@ -1,12 +1,12 @@
 package io.epochlog.coordinator.plan;
 
-import java.util.OptionalLong;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**

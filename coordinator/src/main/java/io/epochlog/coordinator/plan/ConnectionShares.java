@@ -1,8 +1,8 @@
 package io.epochlog.coordinator.plan;
 
-import java.util.List;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Divides each server's connection quota among its sinks. Confined to the coordinator thread. */

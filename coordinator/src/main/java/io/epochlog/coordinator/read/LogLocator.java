@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.read;
 
-import io.epochlog.coordinator.state.CheckpointHistory;
-import io.epochlog.rpc.proto.ObservedCheckpoint;
 import static io.epochlog.coordinator.state.Refusals.createError;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +7,7 @@ import com.google.common.collect.Lists;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.plan.PlannedSinkTask;
 import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.CheckpointHistory;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
 import io.epochlog.coordinator.state.blob.LogBlobs;
@@ -23,6 +22,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import java.time.Duration;

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.read;
 
-import java.util.OptionalDouble;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.health.ConnectorUse;
@@ -33,6 +32,7 @@ import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

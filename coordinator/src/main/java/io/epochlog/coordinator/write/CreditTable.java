@@ -1,10 +1,10 @@
 package io.epochlog.coordinator.write;
 
-import io.epochlog.coordinator.term.DemandShares;
-import java.util.OptionalDouble;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochlog.coordinator.term.DemandShares;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.OptionalLong;
 
 /**

@@ -1,8 +1,5 @@
 package io.epochlog.coordinator.write;
 
-import io.epochlog.coordinator.term.RateShares;
-import io.epochlog.coordinator.term.DemandShares;
-import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.coordinator.phase.PhasePlan;
@@ -11,6 +8,8 @@ import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.VnodeOffsets;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.coordinator.term.DemandShares;
+import io.epochlog.coordinator.term.RateShares;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,8 @@ final class WriterSessions {
   WriterSessions(Term term, LogState log, PhaseId startPhase, boolean adopted) {
     this.term = term;
     this.log = log;
-    sourceShares = new RateShares<>(term, this::listReadingSessions, WriterSessions::describeDemand);
+    sourceShares =
+        new RateShares<>(term, this::listReadingSessions, WriterSessions::describeDemand);
     Plan plan = log.getWriters().getPlan();
     NavigableMap<Integer, WriterAssignment.Builder> assignmentsByStart = new TreeMap<>();
     for (ActorGroup group : plan.getGroupsList()) {

@@ -1,9 +1,9 @@
 package io.epochlog.coordinator.blobs;
 
-import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
+import io.epochlog.testing.ExpectedFailure;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,8 +31,7 @@ class LostZoneBudgetTest {
 
   @Test
   void admitsAJobUpToItsShareAfterRepairsHaveFilledTheOtherZones() {
-    DiskBudget.Allocation allocation =
-        computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, false));
+    DiskBudget.Allocation allocation = computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, false));
 
     assertThat(allocation.availableBytes()).isEqualTo(MINIMUM_LIMIT_KIB);
     ExpectedFailure.assertFailsWith(

@@ -29,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * keeps reading while the sink is slow, failing or paused, and each transaction takes the tables of
  * as many vnodes as the sink can apply in about a second.
  *
- * <p>A connection takes it from detached to idle. From there it goes through throttled and
- * writing, or through the delivery of a gap by a {@link TransactionalCommitter}, back to idle. Any
- * of those may become stopped, and stopped becomes detached.
+ * <p>A connection takes it from detached to idle. From there it goes through throttled and writing,
+ * or through the delivery of a gap by a {@link TransactionalCommitter}, back to idle. Any of those
+ * may become stopped, and stopped becomes detached.
  */
 final class CombiningCommitter implements Committer {
   /** A sink task whose oldest table is younger than this counts as caught up. */

@@ -1,10 +1,10 @@
 package io.epochlog.worker.sink;
 
-import io.epochlog.worker.RateDemandMeter;
-import java.util.OptionalDouble;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.TokenBucket;
+import io.epochlog.worker.RateDemandMeter;
 import java.time.Duration;
+import java.util.OptionalDouble;
 
 /**
  * Paces writes to a sink. Rows are written first and charged afterwards, so no row is ever held by

@@ -37,7 +37,9 @@ final class SinkTaskReporter {
      */
     void handleFencing();
 
-    /** The log lacks a checkpoint whose rows the sink task may hold, even if it is closed by now. */
+    /**
+     * The log lacks a checkpoint whose rows the sink task may hold, even if it is closed by now.
+     */
     void handleMissingCheckpoint();
   }
 

@@ -1,6 +1,5 @@
 package io.epochlog.worker.source;
 
-import java.util.OptionalDouble;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.isolation.ConnectorThreads;
@@ -18,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.epochlog.worker.source;
 
-import java.util.OptionalDouble;
 import io.epochlog.client.stream.SegmentSchedule;
 import io.epochlog.client.writer.CoordinatorSession;
 import io.epochlog.client.writer.SegmentWriter;
@@ -19,6 +18,7 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalDouble;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

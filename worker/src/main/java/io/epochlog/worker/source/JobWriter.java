@@ -1,6 +1,5 @@
 package io.epochlog.worker.source;
 
-import java.util.OptionalDouble;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.encryption.LogKeys;
@@ -18,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

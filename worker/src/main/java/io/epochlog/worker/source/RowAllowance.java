@@ -1,8 +1,8 @@
 package io.epochlog.worker.source;
 
+import io.epochlog.core.runtime.TokenBucket;
 import io.epochlog.worker.RateDemandMeter;
 import java.util.OptionalDouble;
-import io.epochlog.core.runtime.TokenBucket;
 
 /** Grants polls a writer's share of {@code rows_per_second}. Not thread-safe. */
 final class RowAllowance {

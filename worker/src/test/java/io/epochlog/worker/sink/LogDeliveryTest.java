@@ -1,6 +1,5 @@
 package io.epochlog.worker.sink;
 
-import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
@@ -8,6 +7,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

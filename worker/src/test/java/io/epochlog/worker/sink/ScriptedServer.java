@@ -1,6 +1,5 @@
 package io.epochlog.worker.sink;
 
-import io.epochlog.rpc.proto.ObservedCheckpoint;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochlog.core.runtime.EventLoop;
@@ -12,6 +11,7 @@ import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.ReadPriority;

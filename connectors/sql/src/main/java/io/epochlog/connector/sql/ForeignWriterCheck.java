@@ -1,11 +1,5 @@
 package io.epochlog.connector.sql;
 
-import io.epochlog.rpc.proto.WriterRecord;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Set;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.Arrays;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipChecks;
@@ -13,11 +7,17 @@ import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.ShardCheck;
+import io.epochlog.rpc.proto.WriterRecord;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Compares a sink's input with that of other clusters without recording it: in another shard, or in
@@ -102,7 +102,8 @@ final class ForeignWriterCheck {
     if (!previousByLogId.isEmpty()) {
       requireWriters(own, previousByLogId);
       for (int shardIndex : otherIndexes) {
-        visitShard(own.reader(), shardIndex, scope, other -> requireWriters(other, previousByLogId));
+        visitShard(
+            own.reader(), shardIndex, scope, other -> requireWriters(other, previousByLogId));
       }
     }
   }

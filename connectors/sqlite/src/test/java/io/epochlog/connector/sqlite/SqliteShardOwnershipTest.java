@@ -1,6 +1,5 @@
 package io.epochlog.connector.sqlite;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.FakeCatalog.FakeJob;
 import io.epochlog.testing.SinkContract;
 import io.epochlog.testing.SinkDriver;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

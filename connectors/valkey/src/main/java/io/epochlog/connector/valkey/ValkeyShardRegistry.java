@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 import redis.clients.jedis.Jedis;
 
 /** Keeps the registrations of a {@link ShardListCheck} in two hashes of each server. */
-record ValkeyShardRegistry(Jedis ownClient, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
+record ValkeyShardRegistry(
+    Jedis ownClient, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
     implements ShardListCheck.Registry, ShardListCheck.SinkProgress {
   private static final String REGISTERED_KEY = KeySpace.RESERVED_PREFIX + "registrations";
   private static final String COMPLETE_KEY = KeySpace.RESERVED_PREFIX + "complete-registrations";
@@ -60,7 +61,9 @@ record ValkeyShardRegistry(Jedis ownClient, ValkeyOptions options, SinkClaim cla
       return call.runCommands(ownClient);
     } catch (IOException e) {
       throw new SinkException(
-          SinkException.Kind.RETRYABLE, options.shards().get(shardIndex) + ": " + e.getMessage(), e);
+          SinkException.Kind.RETRYABLE,
+          options.shards().get(shardIndex) + ": " + e.getMessage(),
+          e);
     }
   }
 

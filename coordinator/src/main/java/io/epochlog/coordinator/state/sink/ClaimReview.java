@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state.sink;
 
-import java.util.function.IntToLongFunction;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.state.LogState;
@@ -16,6 +15,7 @@ import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**

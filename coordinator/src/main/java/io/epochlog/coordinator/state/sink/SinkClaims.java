@@ -34,9 +34,9 @@ public final class SinkClaims {
   private final BitSet trusted;
 
   /**
-   * For each vnode, where the log ended when a loss of checkpoints was accepted or a claim was ahead, or {@code
-   * Long.MAX_VALUE} once a claim has been accepted since. A store beyond it holds lost rows. Empty
-   * if no vnode has a limit.
+   * For each vnode, where the log ended when a loss of checkpoints was accepted or a claim was
+   * ahead, or {@code Long.MAX_VALUE} once a claim has been accepted since. A store beyond it holds
+   * lost rows. Empty if no vnode has a limit.
    */
   private long[] sequenceLimits;
 

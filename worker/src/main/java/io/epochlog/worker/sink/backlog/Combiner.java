@@ -104,7 +104,9 @@ public final class Combiner {
     this.log = log;
     this.onChange = onChange;
     context = pool.getContext();
-    kind = new CombinerPool.TableKind(log.getSinkId(), historyId, log.getObservedCheckpoints(), definition);
+    kind =
+        new CombinerPool.TableKind(
+            log.getSinkId(), historyId, log.getObservedCheckpoints(), definition);
     inputColumns = query.getInputColumns();
     evaluator = query.createEvaluator();
     backlog = pool.addCombiner(this, kind, start);

@@ -1,8 +1,7 @@
 package io.epochlog.worker.sink.backlog;
 
-import java.util.stream.Stream;
-import io.epochlog.client.stream.ObservedCheckpoints;
 import com.google.common.base.Suppliers;
+import io.epochlog.client.stream.ObservedCheckpoints;
 import io.epochlog.client.stream.ReaderContext;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.ScheduledTask;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The memory and the threads that the combiners of one worker share. Confined to the reader loop.
@@ -58,7 +58,8 @@ public final class CombinerPool {
   /** Returns whether a later sink task of the sink {@code sinkId} may find tables here. */
   public boolean mayHaveTables(String sinkId) {
     return Stream.concat(
-            combiners.stream().map(Combiner::getKind), parked.keySet().stream().map(ParkedVnode::kind))
+            combiners.stream().map(Combiner::getKind),
+            parked.keySet().stream().map(ParkedVnode::kind))
         .anyMatch(kind -> kind.sinkId().equals(sinkId));
   }
 
