@@ -49,7 +49,7 @@ final class ForeignWriterCheck {
    * input of {@code ownRecord}. A claim without rows would not suffice, because another cluster
    * fences it and goes on.
    */
-  boolean hasPassedInFirstShard(TargetLocation own, WriterRecord ownRecord)
+  private boolean hasPassedInFirstShard(TargetLocation own, WriterRecord ownRecord)
       throws SQLException, SinkException {
     if (claim.shardIndex() == 0 || own.hasProgress(claim)) {
       return false;
@@ -77,7 +77,14 @@ final class ForeignWriterCheck {
                         && row.record().getPendingShardCheck() == ShardCheck.SHARD_CHECK_NONE);
   }
 
-  void checkOtherShards(TargetLocation own, ShardCheck scope) throws SQLException, SinkException {
+  /** Runs the check that is pending in {@code ownRecord}. */
+  void checkOtherShards(TargetLocation own, WriterRecord ownRecord, boolean wasAccepted)
+      throws SQLException, SinkException {
+    if (ShardListCheck.isComparisonRequired(claim, wasAccepted)
+        && hasPassedInFirstShard(own, ownRecord)) {
+      return;
+    }
+    ShardCheck scope = ownRecord.getPendingShardCheck();
     boolean comparesWriters = options.mode() != WriteMode.APPEND && !own.hasProgress(claim);
     Map<String, TableWriter> previousByLogId = new LinkedHashMap<>();
     int[] otherIndexes =

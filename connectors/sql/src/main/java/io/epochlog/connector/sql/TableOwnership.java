@@ -137,15 +137,12 @@ final class TableOwnership {
   /** Returns false if another reader has recorded other input in the meantime. */
   private boolean tryCheckOtherShards(boolean wasAccepted) throws SQLException, SinkException {
     List<WriterRows.Row> checkedRows = options.shardCount() == 1 ? List.of() : readOwnRows();
-    ShardCheck scope = getPendingShardCheck(checkedRows);
-    if (scope == ShardCheck.SHARD_CHECK_NONE) {
+    if (checkedRows.isEmpty()
+        || checkedRows.getFirst().record().getPendingShardCheck() == ShardCheck.SHARD_CHECK_NONE) {
       return true;
     }
-    ForeignWriterCheck check = new ForeignWriterCheck(options, claim, fetchKnownSinks());
-    if (!ShardListCheck.isComparisonRequired(claim, wasAccepted)
-        || !check.hasPassedInFirstShard(location, checkedRows.getFirst().record())) {
-      check.checkOtherShards(location, scope);
-    }
+    new ForeignWriterCheck(options, claim, fetchKnownSinks())
+        .checkOtherShards(location, checkedRows.getFirst().record(), wasAccepted);
     location.beginRecordTransaction();
     WriterRows.Row own = Iterables.getFirst(readOwnRows(), null);
     if (own == null
@@ -176,12 +173,6 @@ final class TableOwnership {
                 .anyMatch(writer -> writer.state() == TableWriter.State.UNKNOWN)
         ? ShardCheck.SHARD_CHECK_ALL
         : ShardCheck.SHARD_CHECK_REACHABLE;
-  }
-
-  private static ShardCheck getPendingShardCheck(List<WriterRows.Row> ownRows) {
-    return ownRows.isEmpty()
-        ? ShardCheck.SHARD_CHECK_NONE
-        : ownRows.getFirst().record().getPendingShardCheck();
   }
 
   /**
