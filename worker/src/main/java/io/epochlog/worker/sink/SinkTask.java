@@ -8,6 +8,7 @@ import io.epochlog.client.stream.SinkTaskClient;
 import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.VnodeRanges;
@@ -19,6 +20,7 @@ import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The identity of a sink task, and its access to the log. */
 record SinkTask(
@@ -73,6 +75,21 @@ record SinkTask(
   /** See {@link EpochStream#EpochStream}. */
   EpochStream openStream(StreamRange range, Runnable onChange) {
     return new EpochStream(log, query.getInputColumns(), range, onChange);
+  }
+
+  /** Repeats the report of the sink task's start until it is answered or {@code isClosed}. */
+  void reportStartPhase(Backoff delays, BooleanSupplier isClosed) {
+    if (!isClosed.getAsBoolean()) {
+      ReportPhaseRequest.Builder report =
+          ReportPhaseRequest.newBuilder()
+              .setPhase(assignment.getStartPhase())
+              .addAllActors(assignment.getActorsList());
+      getLoop()
+          .handleOutcome(
+              reportPhase(report),
+              _ -> {},
+              _ -> delays.scheduleRetry(getLoop(), () -> reportStartPhase(delays, isClosed)));
+    }
   }
 
   /** Sends a report of this worker. */

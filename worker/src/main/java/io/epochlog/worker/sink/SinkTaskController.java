@@ -13,7 +13,6 @@ import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.SinkTaskState;
@@ -167,7 +166,8 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   }
 
   void startSinkTask() {
-    reportStartPhase(sinkTask.context().createBackoff());
+    sinkTask.reportStartPhase(
+        sinkTask.context().createBackoff(), () -> directive == Directive.TERMINATE);
     reporter.addMember(this);
   }
 
@@ -376,19 +376,6 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     retryNanos = loop.getNanoTime() + delayNanos;
     loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
     disconnectSink();
-  }
-
-  private void reportStartPhase(Backoff delays) {
-    if (directive != Directive.TERMINATE) {
-      ReportPhaseRequest.Builder report =
-          ReportPhaseRequest.newBuilder()
-              .setPhase(sinkTask.assignment().getStartPhase())
-              .addAllActors(sinkTask.assignment().getActorsList());
-      loop.handleOutcome(
-          sinkTask.reportPhase(report),
-          _ -> {},
-          _ -> delays.scheduleRetry(loop, () -> reportStartPhase(delays)));
-    }
   }
 
   /** A sink's rule is known before its first claim, and a claim may withdraw it. */
