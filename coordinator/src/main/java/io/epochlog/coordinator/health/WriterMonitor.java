@@ -195,8 +195,9 @@ public final class WriterMonitor {
   private void judgeCheckpoint(List<WriterSample> reported) {
     slowData.removeIf(data -> health.getNanoTime() - data.lastSeenNanos() > SLOW_DATA_EXPIRY_NANOS);
     double seconds = (double) epochNanos / 1e9;
-    if (capacity.addCheckpoint(reported, seconds)) {
-      health.recordCapacityShortage();
+    IngestCapacity.State state = capacity.addCheckpoint(reported, seconds);
+    if (state != IngestCapacity.State.SUFFICIENT) {
+      health.recordCapacityShortage(state == IngestCapacity.State.FALLING_BEHIND);
     }
     scores
         .addCheckpoint(

@@ -137,6 +137,18 @@ class NodeHealthTest {
   }
 
   @Test
+  void keepsTheProbationOfARepeatedFailureWhileTooManyWorkersAreExcluded() {
+    health.recordSlowWorker("worker-1", 0.5, "slow");
+    List<Long> seconds = new ArrayList<>();
+    for (int failure = 0; failure < 2; failure++) {
+      health.recordFailedWorker(SUSPECT, "late");
+      seconds.add(fixture.measureProbationSeconds(SUSPECT));
+    }
+
+    assertThat(seconds).containsExactly(0L, 90L);
+  }
+
+  @Test
   void continuesFromTheRecordsOfAnEarlierLeader() {
     health.recordFailedWorker("worker-2", "late");
     fixture.measureProbationSeconds("worker-2");

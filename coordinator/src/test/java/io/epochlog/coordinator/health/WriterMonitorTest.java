@@ -284,6 +284,41 @@ class WriterMonitorTest {
     assertThat(fixture.health.getWeight(SUSPECT)).isEqualTo(0.35);
   }
 
+  @Test
+  void keepsTheProbationOfARepeatedFailureWhileALogCatchesUp() {
+    failSuspectTwice();
+    runSaturatedCheckpoints(80, 5);
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 1.05})
+  void endsTheProbationOfARepeatedFailureOnlyOnceForALogThatLosesRate(double relativeRate) {
+    failSuspectTwice();
+    runSaturatedCheckpoints(35, relativeRate);
+    assertThat(fixture.health.isHealthy(SUSPECT)).isTrue();
+
+    fixture.health.recordFailedWorker(SUSPECT, "late");
+    runSaturatedCheckpoints(80, relativeRate);
+    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+  }
+
+  private void failSuspectTwice() {
+    fixture.health.recordFailedWorker(SUSPECT, "late");
+    fixture.measureProbationSeconds(SUSPECT);
+    fixture.runCheckpoints(30, id -> createSample(id, 20));
+    fixture.health.recordFailedWorker(SUSPECT, "late");
+    fixture.startGeneration();
+  }
+
+  private void runSaturatedCheckpoints(int count, double relativeRate) {
+    for (int index = 0; index < count; index++) {
+      fixture.health.recordProbeOutcome(SUSPECT, ProbeOutcome.PASSED, "");
+      fixture.runCheckpoints(1, id -> createSaturatedSample(id, relativeRate));
+    }
+  }
+
   private void moveSlowness(ProbeOutcome suspectOutcome) {
     fixture.runCheckpoints(2, id -> createSample(id, id.equals(SUSPECT) ? 830 : 20));
     fixture.startGeneration();
