@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.rpc.NodeVersions;
+import io.epochlog.rpc.proto.DrainNodeRequest;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
@@ -134,6 +135,28 @@ class ManyJobsTest {
     assertThat(Math.floorMod(dueAtMillis - originMillis + 1, 25)).isLessThanOrEqualTo(2);
     assertThat(coordinator.getJob().getLastCheckpoint().getDueAtMs() - dueAtMillis)
         .isBetween(499L, 501L);
+  }
+
+  @Test
+  void movesJobsToAReturningWorkerInBatches() {
+    coordinator = new ScriptedCoordinator(job -> job);
+    setDraining("worker-1", true);
+    IntStream.range(1, 100).forEach(number -> submitJob(number, 4));
+    setDraining("worker-1", false);
+
+    coordinator.runFor(Duration.ofMillis(1500));
+
+    assertThat(coordinator.getState().getLogs())
+        .filteredOn(log -> !log.getSpec().getName().equals("job"))
+        .map(log -> log.getWriters().getPlan().getGroupsCount())
+        .filteredOn(workerCount -> workerCount == 2)
+        .hasSize(32);
+  }
+
+  private void setDraining(String nodeId, boolean isDraining) {
+    coordinator.call(
+        Request.newBuilder()
+            .setDrainNode(DrainNodeRequest.newBuilder().setNodeId(nodeId).setDraining(isDraining)));
   }
 
   /** Two jobs get the periods of a large cluster. */

@@ -65,6 +65,7 @@ public final class WorkerRegistry {
   private final Term term;
   private final CommandQueue commands;
   private final NodeHealth health;
+  private final RebalanceLimiter rebalances;
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final SortedMap<String, Session> sessions = new TreeMap<>();
   private final SinkTaskMemoryShares sinkTaskMemoryShares = new SinkTaskMemoryShares();
@@ -82,6 +83,7 @@ public final class WorkerRegistry {
     this.term = term;
     this.commands = commands;
     health = term.getHealth();
+    rebalances = new RebalanceLimiter(term::getActiveNanos, term.getOptions().phaseTimeout());
   }
 
   /**
@@ -254,9 +256,9 @@ public final class WorkerRegistry {
   }
 
   /**
-   * Returns whether {@code plan} uses a worker that is not available to the log or sink {@code
-   * ownerId}, or whose weight has fallen. Once the set of workers is stable, it also returns
-   * whether a new plan would use more capacity.
+   * Returns whether {@code plan} uses a worker that is not available to the log {@code ownerId}, or
+   * whose weight has fallen. Once the set of workers is stable, it also returns whether a new plan
+   * would use more capacity, for a limited number of logs at a time.
    */
   public boolean needsRebalance(String ownerId, Plan plan, int expectedWorkerCount) {
     List<AvailableWorker> available = getAvailableWorkers(ownerId);
@@ -274,7 +276,13 @@ public final class WorkerRegistry {
       planned.add(group.getWorker());
     }
     return (hasUnusedWeight || planned.size() < expectedWorkerCount || health.isUnbalanced(ownerId))
-        && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay());
+        && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay())
+        && rebalances.tryAcquirePermit(ownerId);
+  }
+
+  /** Records that all writers of a new generation of the log {@code logId} have started. */
+  public void recordStartedWriters(String logId) {
+    rebalances.recordStart(logId);
   }
 
   private static Map<WorkerIdentity, Double> indexWeights(List<AvailableWorker> workers) {

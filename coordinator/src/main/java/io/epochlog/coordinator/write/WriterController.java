@@ -126,6 +126,7 @@ public final class WriterController {
           .ifPresent(this::abortGeneration);
     }
     if (state instanceof WriterState.Starting(WriterGeneration current) && current.hasStarted()) {
+      group.recordStartedWriters();
       changeState(new WriterState.Running(current));
     }
     switch (state) {

@@ -77,6 +77,10 @@ final class WriterGroupManager {
                 .countWriterWorkers(plan.getParallelism(), log.getSplits().getRangeCount()));
   }
 
+  void recordStartedWriters() {
+    workers.recordStartedWriters(log.getId().toString());
+  }
+
   Plan planWriters() {
     return createPlanner()
         .planWriters(
