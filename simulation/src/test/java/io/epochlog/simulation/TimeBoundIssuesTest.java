@@ -29,6 +29,7 @@ class TimeBoundIssuesTest {
   @Test
   void completesCheckpointsInTimeWhileEveryDiskIsSlow() {
     assertSlowCheckpoint(
+        10_000,
         (cluster, faults) ->
             cluster.blobNodes.forEach(
                 node -> {
@@ -40,6 +41,7 @@ class TimeBoundIssuesTest {
   @Test
   void completesCheckpointsInTimeWhileMostWorkersAreFrozen() {
     assertSlowCheckpoint(
+        6_500,
         (cluster, faults) -> cluster.workers.stream().skip(2).forEach(faults::freezeHost));
   }
 
@@ -130,9 +132,10 @@ class TimeBoundIssuesTest {
         seed -> Simulation.runWorld(seed, RaftSimulation::runCrashInBareMajority));
   }
 
-  private static void assertSlowCheckpoint(BiConsumer<SimulatedCluster, LastingFaults> fault) {
+  /** {@code currentMaxMillis} is the bound that holds despite the open issue. */
+  private static void assertSlowCheckpoint(long currentMaxMillis, BiConsumer<SimulatedCluster, LastingFaults> fault) {
     SteadyLoad.Period period = measureFault(fault, Duration.ofSeconds(30));
-    assertThat(period.maxCheckpointMillis()).isLessThan(20_000);
+    assertThat(period.maxCheckpointMillis()).isLessThanOrEqualTo(currentMaxMillis);
     assertFailsWith(
         "longest checkpoint",
         () ->
@@ -143,6 +146,7 @@ class TimeBoundIssuesTest {
 
   private static void assertManyRollbacks(BiConsumer<SimulatedCluster, LastingFaults> fault) {
     SteadyLoad.Period period = measureFault(fault, ROLLBACK_WINDOW);
+    assertThat(period.rollbackCount()).as("one rollback for each fault").isLessThanOrEqualTo(4);
     assertFailsWith(
         "rollbacks",
         () -> assertThat(period.rollbackCount()).as("rollbacks").isLessThanOrEqualTo(2));
