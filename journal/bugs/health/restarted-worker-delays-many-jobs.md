@@ -1,0 +1,20 @@
+# A restarted worker got 500 jobs at once
+
+**Found by** an independent model tester of the time bounds.
+
+**Symptom.** With 500 jobs on three one-core workers, a worker's return after SIGTERM took checkpoints to between 2.4 and 5.3 s, and the healthy worker was excluded.
+
+**Cause.** Every job rescaled within a second. The new JVM needed about 2 s to start 500 writers, and each job waited for its own.
+
+**Fix.** `RebalanceLimiter` lets 32 jobs move at a time, each until a second after its writers have started. Moves away from a worker are not limited.
+
+| Longest checkpoint after the return, ms | Restarts |
+|---|---|
+| Before | 3,379; 3,981 |
+| After | 389; 418 |
+
+Each worker had its own core. The stop itself still restarts all writers at once, which took up to 1,618 ms.
+
+**Cost.** 500 jobs need about 20 s to use a returning worker. Up to 32 jobs move as before.
+
+**Tests.** `ManyJobsTest.movesJobsToAReturningWorkerInBatches`, `RebalanceLimiterTest`.
