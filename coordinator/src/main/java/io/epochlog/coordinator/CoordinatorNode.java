@@ -89,8 +89,9 @@ public final class CoordinatorNode implements AutoCloseable {
           new Coordinator(
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(config.listenAddress(), log.routeRequests(coordinator));
-      log.start(coordinator);
       WarmUpScheduler warmUp = new WarmUpScheduler(runtime, endpoint.getLoop(), coordinator);
+      log.setWarmUpCheck(warmUp::isPending);
+      log.start(coordinator);
       warmUp.start();
       return new CoordinatorNode(directory, runtime, log, endpoint.getLoop(), coordinator, warmUp);
     } catch (IOException | RuntimeException failure) {

@@ -59,9 +59,11 @@ final class WarmUpScheduler {
             });
   }
 
-  /** The warm-up has its own thread, so that it delays no Raft request. */
+  /** The warm-up has its own thread of the lowest priority, so that it delays no Raft request. */
+  @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
   private CompletableFuture<?> warmUpLeader(int workerCount) {
     Endpoint endpoint = runtime.createEndpoint("warm-up");
+    endpoint.getLoop().execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
     return CompletableFuture.supplyAsync(
             () -> new LeaderWarmUp(endpoint.getLoop(), runtime.createRandom(), workerCount),
             endpoint.getLoop())

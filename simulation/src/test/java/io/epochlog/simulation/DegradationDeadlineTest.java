@@ -45,6 +45,13 @@ class DegradationDeadlineTest {
         seed -> Simulation.runWorld(seed, RaftSimulation::runGroupThatDropsLargePackets));
   }
 
+  @Test
+  void keepsANewLeaderThatHoldsTheHeartbeatsForItsConfirmation() {
+    assertNoViolation(
+        LongStream.range(0, 50),
+        seed -> Simulation.runWorld(seed, RaftSimulation::runSuccessorWithSlowConfirmation));
+  }
+
   private static void assertNoViolation(LongStream seeds, LongFunction<SeedResult> runner) {
     assertThat(LongStream.of(seeds.toArray()).parallel().mapToObj(runner).toList())
         .filteredOn(result -> result.violation() != null)

@@ -41,8 +41,7 @@ class TimeBoundIssuesTest {
   @Test
   void completesCheckpointsInTimeWhileMostWorkersAreFrozen() {
     assertSlowCheckpoint(
-        6_500,
-        (cluster, faults) -> cluster.workers.stream().skip(2).forEach(faults::freezeHost));
+        6_500, (cluster, faults) -> cluster.workers.stream().skip(2).forEach(faults::freezeHost));
   }
 
   @Test
@@ -133,7 +132,8 @@ class TimeBoundIssuesTest {
   }
 
   /** {@code currentMaxMillis} is the bound that holds despite the open issue. */
-  private static void assertSlowCheckpoint(long currentMaxMillis, BiConsumer<SimulatedCluster, LastingFaults> fault) {
+  private static void assertSlowCheckpoint(
+      long currentMaxMillis, BiConsumer<SimulatedCluster, LastingFaults> fault) {
     SteadyLoad.Period period = measureFault(fault, Duration.ofSeconds(30));
     assertThat(period.maxCheckpointMillis()).isLessThanOrEqualTo(currentMaxMillis);
     assertFailsWith(

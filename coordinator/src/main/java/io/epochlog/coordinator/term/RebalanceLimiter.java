@@ -28,8 +28,7 @@ final class RebalanceLimiter {
   boolean tryAcquirePermit(String logId) {
     expiryNanosByLogId.values().removeIf(nanos -> nanos <= clock.getAsLong());
     if (expiryNanosByLogId.size() < MAX_LOG_COUNT) {
-      expiryNanosByLogId.putIfAbsent(
-          logId, clock.getAsLong() + permitTimeout.toNanos());
+      expiryNanosByLogId.putIfAbsent(logId, clock.getAsLong() + permitTimeout.toNanos());
     }
     return expiryNanosByLogId.containsKey(logId);
   }

@@ -124,7 +124,11 @@ class WriterMonitorTest {
     boolean isExcludedInTime = fixture.health.isExcluded(SUSPECT);
     fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? 349 : 4));
 
-    assertThat(fixture.events).as("the present bound of 11 s").singleElement().asString().startsWith(SUSPECT + " is excluded");
+    assertThat(fixture.events)
+        .as("the present bound of 11 s")
+        .singleElement()
+        .asString()
+        .startsWith(SUSPECT + " is excluded");
     assertFailsWith(
         "excluded within 10 s",
         () -> assertThat(isExcludedInTime).as("excluded within 10 s").isTrue());

@@ -138,6 +138,15 @@ final class DegradedLeadership {
     }
   }
 
+  void checkSuccessorWithSlowConfirmation() {
+    int maxElectionCount = group.getElectionCount() + 1;
+    group.confirmationNanos = cluster.getNanoTime() + Duration.ofSeconds(4).toNanos();
+    group.getLeader().getProcess().node.close();
+    if (cluster.runUntil(() -> group.getElectionCount() > maxElectionCount, MOVE_DEADLINE)) {
+      group.world.recordViolation("LeadershipIsStable: the successor holds the heartbeats");
+    }
+  }
+
   /** Returns the time since which the leader has committed an entry and answered every node. */
   private long getLastServiceNanos(Kind kind) {
     return clients.stream()

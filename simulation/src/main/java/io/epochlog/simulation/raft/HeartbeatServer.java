@@ -1,5 +1,6 @@
 package io.epochlog.simulation.raft;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
@@ -13,7 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /** Answers heartbeats and probes as a coordinator does, without its metadata. */
-record HeartbeatServer(EventLoop loop, BooleanSupplier leading) implements RequestHandler {
+record HeartbeatServer(EventLoop loop, BooleanSupplier leading, RaftGroupModel group)
+    implements RequestHandler {
   private static final Duration POLL_HOLD = Duration.ofMillis(250);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -21,7 +23,9 @@ record HeartbeatServer(EventLoop loop, BooleanSupplier leading) implements Reque
   public CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     if (request.hasPollAssignments()) {
-      holdRequest(reply, POLL_HOLD, true);
+      Duration confirmationDelay =
+          Duration.ofNanos(group.confirmationNanos - group.world.getCluster().getNanoTime());
+      holdRequest(reply, Comparators.max(POLL_HOLD, confirmationDelay), true);
     } else {
       holdRequest(reply, Duration.ofMillis(request.getProbeLeader().getHoldMs()), false);
     }

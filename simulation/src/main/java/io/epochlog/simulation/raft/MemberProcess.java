@@ -58,7 +58,7 @@ final class MemberProcess implements GroupJoiner.Member, CpuMeter {
     raft = new RaftModel(group, this);
     monitor = new GroupMonitor(context, node, raft, this, RaftOptions.DEFAULTS.electionTimeout());
     RequestHandler nodeHandler =
-        monitor.observeRequests(new HeartbeatServer(context.loop(), raft::isLeading));
+        monitor.observeRequests(new HeartbeatServer(context.loop(), raft::isLeading, group));
     endpoint.listen(
         getAddress(host.id),
         (request, payload) ->

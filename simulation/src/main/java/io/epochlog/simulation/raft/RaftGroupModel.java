@@ -22,6 +22,9 @@ final class RaftGroupModel {
   /** What a member's writes take in addition while it leads, as a heavy load would cause. */
   Duration leaderWriteDelay = Duration.ZERO;
 
+  /** Until then a leader holds the workers' heartbeats, as it does for a slow confirmation. */
+  long confirmationNanos;
+
   NodeCounts registeredNodeCounts = NodeCounts.getDefaultInstance();
 
   private final Map<Long, MemberProcess> leadersByTerm = new HashMap<>();

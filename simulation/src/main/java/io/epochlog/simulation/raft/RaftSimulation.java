@@ -40,6 +40,11 @@ public final class RaftSimulation {
     new RaftSimulation(world).startHealthyGroup().checkGroupThatDropsLargePackets();
   }
 
+  /** Requires that a new leader stays while it holds the workers' first heartbeats. */
+  public static void runSuccessorWithSlowConfirmation(World world) {
+    new RaftSimulation(world).startHealthyGroup().checkSuccessorWithSlowConfirmation();
+  }
+
   /** Requires that a bare majority commits again after one of its members has crashed. */
   public static void runCrashInBareMajority(World world) {
     RaftSimulation simulation = new RaftSimulation(world);

@@ -1,13 +1,16 @@
 package io.epochlog.coordinator.consensus.election;
 
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.consensus.Membership;
 import io.epochlog.coordinator.consensus.PeerClient;
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.ratis.MemberContext;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.Reply;
@@ -31,7 +34,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +59,18 @@ public final class GroupMonitor {
   private static final long LATE_REPORT_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long WORKER_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** A worker searches for the leader once its heartbeat has had no answer for this long. */
+  private static final long LATE_HEARTBEAT_NANOS =
+      CoordinatorClient.Options.DEFAULT.leaderProbeDelay().toNanos();
+
   private static final long LAST_ENTRY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Follow each periodic report, so that a loss of 3% shows within a second or two. */
   private static final int EXTRA_ROUND_TRIP_COUNT = 3;
+
+  private record HeldHeartbeat(String workerId, long arrivalNanos) {}
 
   private final Membership membership;
   private final PeerClient peers;
@@ -92,7 +101,7 @@ public final class GroupMonitor {
   private boolean stopped;
   private long lastWorkerHeartbeatActiveNanos;
   private volatile boolean hasNewWorkerHeartbeat;
-  private final AtomicInteger heldWorkerHeartbeatCount = new AtomicInteger();
+  private final Multiset<HeldHeartbeat> heldHeartbeats = ConcurrentHashMultiset.create();
   private volatile long surveyNumber;
 
   /** Creates a monitor that sends its reports through a new endpoint of {@code runtime}. */
@@ -156,11 +165,12 @@ public final class GroupMonitor {
       }
       CompletableFuture<Reply> reply = coordinator.handleRequest(request, payload);
       if (request.hasPollAssignments()) {
-        heldWorkerHeartbeatCount.incrementAndGet();
+        HeldHeartbeat heartbeat = new HeldHeartbeat(request.getPollAssignments().getWorker().getNodeId(), loop.getNanoTime());
+        heldHeartbeats.add(heartbeat);
         reply.whenComplete(
             (_, _) -> {
               hasNewWorkerHeartbeat = true;
-              heldWorkerHeartbeatCount.decrementAndGet();
+              heldHeartbeats.remove(heartbeat);
             });
       }
       return request.hasPollAssignments() || request.hasBlobHeartbeat()
@@ -228,6 +238,20 @@ public final class GroupMonitor {
     reachedNodes.recordProbe(sampler.getActiveNanos(), sender.build());
   }
 
+  /**
+   * A worker learns of a survey from the answer to its heartbeat. If this leader holds that answer,
+   * as it does until a majority has confirmed it, the link is not at fault.
+   */
+  private void recordLateHeartbeats(long nowNanos) {
+    for (HeldHeartbeat heartbeat : heldHeartbeats) {
+      if (nowNanos - heartbeat.arrivalNanos() >= LATE_HEARTBEAT_NANOS) {
+        reachedNodes.recordProbe(
+            sampler.getActiveNanos(),
+            ProbeLeaderRequest.newBuilder().setWorkerId(heartbeat.workerId()).build());
+      }
+    }
+  }
+
   private synchronized void recordProbe(ProbeLeaderRequest probe) {
     if (!probe.getSurvey()) {
       probingNodes.recordProbe(sampler.getActiveNanos(), probe);
@@ -246,9 +270,12 @@ public final class GroupMonitor {
     }
     long nowNanos = loop.getNanoTime();
     sampler.takeSamples(dueNanos, leaderMonitor != null || tickRate != TickRate.STEADY);
-    if (heldWorkerHeartbeatCount.get() > 0 || hasNewWorkerHeartbeat || leaderMonitor == null) {
+    if (!heldHeartbeats.isEmpty() || hasNewWorkerHeartbeat || leaderMonitor == null) {
       hasNewWorkerHeartbeat = false;
       lastWorkerHeartbeatActiveNanos = sampler.getActiveNanos();
+    }
+    if (surveyNumber != 0) {
+      recordLateHeartbeats(nowNanos);
     }
     List<MemberReport> members = updateState();
     boolean hasMajority = members.size() >= membership.getMajorityCount();
@@ -524,8 +551,11 @@ public final class GroupMonitor {
                   || (!session.getReport().getState().getLeader()
                       && membership.self().compareTo(peer) < 0);
           int factor = leaderMonitor != null || session.getReport().getState().getLeader() ? 1 : 2;
+          // The active time stops while the server's loop is busy, but a refusal arrives on this
+          // one.
           boolean late =
-              session.getSilenceNanos(sampler.getActiveNanos()) >= factor * LATE_REPORT_NANOS;
+              session.getSilenceNanos(sampler.getActiveNanos()) >= factor * LATE_REPORT_NANOS
+                  || (leaderMonitor == null && ownReport.getLoopDelayed());
           boolean due =
               (measuring || late)
                   && session.getNanosSinceSend(loop.getNanoTime())

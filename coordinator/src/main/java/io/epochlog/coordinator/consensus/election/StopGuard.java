@@ -18,8 +18,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays a planned stop until the other members form a majority that has caught up. It affects only
- * availability. Confined to the loop.
+ * Delays a planned stop until the other members form a majority that is ready to lead. It affects
+ * only availability. Confined to the loop.
  *
  * <p>A member enters {@code LEAVING} before it queries its peers, so of two members that stop
  * concurrently at least one sees the other. That one returns to {@code WAITING}, and retries after
@@ -50,6 +50,7 @@ public final class StopGuard {
     READY,
     /** Ready, but its own stop is waiting. */
     WAITING,
+    /** It lacks entries, or has yet to finish its warm-up. */
     CATCHING_UP,
     /** Leaving, or down for less than {@link #MAX_RESTART_DURATION}. */
     RESTARTING,
@@ -121,7 +122,10 @@ public final class StopGuard {
     if (!response.getCaughtUp()) {
       return PeerState.CATCHING_UP;
     }
-    return response.getStopState() == StopState.WAITING ? PeerState.WAITING : PeerState.READY;
+    if (response.getStopState() == StopState.WAITING) {
+      return PeerState.WAITING;
+    }
+    return response.getWarmingUp() ? PeerState.CATCHING_UP : PeerState.READY;
   }
 
   /** A member that replays its log answers late. */

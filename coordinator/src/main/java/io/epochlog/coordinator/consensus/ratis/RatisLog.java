@@ -45,6 +45,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -87,6 +88,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   private final TaskExecutor submitExecutor;
   private @Nullable ReplicatedStateMachine stateMachine;
   private @Nullable Leadership leadership;
+  private volatile BooleanSupplier isWarmingUp = () -> false;
   private long appliedIndex;
 
   /**
@@ -161,6 +163,13 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
           joiner.pollPeers();
           checkHealth();
         });
+  }
+
+  /**
+   * Sets what tells the peers, on the loop, that their planned stops should wait for this member.
+   */
+  public void setWarmUpCheck(BooleanSupplier check) {
+    isWarmingUp = check;
   }
 
   /** Completes, on any thread, with the disk or state machine failure that stopped this member. */
@@ -284,7 +293,11 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     if (request.getKind() != RaftRequest.Kind.GET_TERM || request.getWaitForWrites()) {
       return member.handleRequest(request, message);
     }
-    RaftResponse.Builder response = member.reportTerm().setStopState(stopGuard.getState());
+    RaftResponse.Builder response =
+        member
+            .reportTerm()
+            .setStopState(stopGuard.getState())
+            .setWarmingUp(isWarmingUp.getAsBoolean());
     if (request.hasReport()) {
       response.setReport(monitor.exchangeReports(request));
     }
@@ -302,8 +315,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     } else if (leadership != null) {
       checkLeader(leadership);
     } else {
-      // An election should not also wait for TLS handshakes.
+      // An election and the first confirmation should not also wait for TLS handshakes.
       ratisPeers.connectToPeers();
+      peers.connectToPeers();
     }
   }
 

@@ -37,6 +37,21 @@ class GuardedStopTest extends RaftClusterTestBase {
   }
 
   @Test
+  void waitsForTheWarmUpOfAMemberThatTheMajorityNeeds() throws IOException {
+    int leader = startCluster(3);
+    cluster.waitForConvergence();
+    RatisLog coldMember = cluster.getMember(cluster.getOther(leader, 1)).log();
+    coldMember.setWarmUpCheck(() -> true);
+
+    CompletableFuture<Void> stop = prepareStop(leader);
+    cluster.commitValues(20);
+    assertThat(stop).isNotDone();
+
+    coldMember.setWarmUpCheck(() -> false);
+    assertThat(stop).succeedsWithin(BEFORE_GUARD_TIMEOUT);
+  }
+
+  @Test
   void stopsTheWholeGroupWithoutTheTimeout() throws IOException {
     startCluster(3);
 
