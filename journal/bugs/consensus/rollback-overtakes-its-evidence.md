@@ -10,6 +10,22 @@
 
 **Rejected.** The Raft term, because a rollback reuses terms. Waiting for every blob node breaks the failover time. The first version waited for one node; the simulator showed that a node which had missed the lost checkpoints then got a watermark of the rolled-back history, and reported a false loss after the restore.
 
-**Cost.** One more value in `checkpoint-mark`. After a change of leader, a cluster with fewer than three running blob nodes completes no empty checkpoints either. Failover time was not measured. Still unnoticed: lost commands that follow the last checkpoint, if the rolled-back history has more entries when the blob nodes return.
+**Cost.** One more value in `checkpoint-mark`. After a change of leader, a cluster with fewer than three running blob nodes completes no empty checkpoints either. Failover time was not measured.
 
 **Test.** `MetadataLossTest`; the scenario `rollback`, with the planted fault `ignore-checkpoint-fingerprint`.
+
+## Lost commands after the last checkpoint
+
+**Found by** an independent model tester of that fix.
+
+**Symptom.** An embedded application staged 5,000 rows and stored their checkpoint, and all nodes were killed before the commit. The coordinators returned from an earlier copy, and changed their leader twice before the blob nodes started. No error appeared, and the saved rows were deleted.
+
+**Cause.** Staged cuts and prepared checkpoints have no fingerprint. Their only evidence was the log index, which each new term advances.
+
+**Fix.** A leader marks its commands once it has compared three blob nodes, and the state counts the marked ones. The watermark carries that count. A rolled-back leader marks nothing before the comparison, so it cannot overtake it. This covers commands of every kind.
+
+**Rejected.** The last prepared checkpoint in the watermark. The log may forget one legitimately, and some engines prepare none.
+
+**Cost.** Three bytes in each command, and one more value in `checkpoint-mark`. The count is replicated, so it needs feature level 0.5; below that the log index remains the only evidence.
+
+**Test.** `MetadataLossTest.noticesALostCommandAfterTheLogIndexIsOvertaken`.

@@ -233,6 +233,37 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getSinks(0).getGeneration()).isGreaterThan(100_000);
   }
 
+  /** The lost command stands for a staged cut, whose checkpoint an application may have stored. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noticesALostCommandAfterTheLogIndexIsOvertaken(boolean isLost) throws IOException {
+    ScriptedCoordinator restored = new ScriptedCoordinator(job -> job);
+    restored.commitBlob(100);
+    Request.Builder update = Request.newBuilder();
+    update.getUpdateJobBuilder().setJobName("job").setCheckpointIntervalMs(5000);
+    coordinator.call(update);
+    coordinator.runFor(Duration.ofMillis(200));
+    CheckpointWatermark watermark = coordinator.getBlobReply(holderId).getCheckpointWatermark();
+    ScriptedCoordinator leader = isLost ? restored : coordinator;
+
+    leader.runWithoutHeartbeats(
+        NODE_IDS,
+        () -> {
+          for (int count = 0; count < 5; count++) {
+            leader.getLog().startTerm();
+            leader.restartLeadership();
+            leader.call(update);
+          }
+        });
+    leader.getHeartbeat(holderId).setCheckpointWatermark(watermark);
+    leader.getLog().startTerm();
+    leader.restartFromSnapshot();
+    leader.runFor(Duration.ofSeconds(1));
+
+    assertThat(leader.getState().getBlobs().getLossEvidence())
+        .matches(isLost ? ".* knows of log entry .*" : "");
+  }
+
   @Test
   void noticesANewerBlobBeforeTheInventoryArrives() {
     coordinator.getHeartbeat(holderId).setFullInventory(false).setHighestBlobId(999);

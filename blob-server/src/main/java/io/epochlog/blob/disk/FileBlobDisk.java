@@ -213,6 +213,7 @@ public final class FileBlobDisk implements BlobDisk {
               .setLogIndex(Long.parseLong(values.get(3)))
               // Releases before 0.5.0 store four values.
               .setFingerprint(values.size() > 4 ? Long.parseLong(values.get(4)) : 0)
+              .setVerifiedCommandCount(values.size() > 5 ? Long.parseLong(values.get(5)) : 0)
               .build());
     } catch (NoSuchFileException | CorruptDataException unusable) {
       return Optional.empty();
@@ -228,7 +229,8 @@ public final class FileBlobDisk implements BlobDisk {
             Long.toString(watermark.getEpoch()),
             Long.toString(watermark.getHistoryId()),
             Long.toString(watermark.getLogIndex()),
-            Long.toString(watermark.getFingerprint())));
+            Long.toString(watermark.getFingerprint()),
+ Long.toString(watermark.getVerifiedCommandCount())));
   }
 
   private Writer createFile(Path file) throws IOException {

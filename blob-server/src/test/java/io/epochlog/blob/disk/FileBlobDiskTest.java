@@ -42,7 +42,7 @@ class FileBlobDiskTest {
     DurableFiles.writeValues(path.resolve("checkpoint-mark"), List.of("log", "7", "0", "9"));
     assertThat(disk.loadCheckpointWatermark()).contains(watermark.build());
 
-    disk.storeCheckpointWatermark(watermark.setFingerprint(-5).build());
+    disk.storeCheckpointWatermark(watermark.setFingerprint(-5).setVerifiedCommandCount(3).build());
     assertThat(disk.loadCheckpointWatermark()).contains(watermark.build());
   }
 

@@ -59,6 +59,7 @@ public final class BlobService {
         new BlobNodeEvidence(
             term.getHealth(), term::getActiveNanos, () -> term.getState().getBlobNodes().keySet());
     guard = new MetadataLossDetector(term);
+    term.setVerificationCheck(guard::canSaveCheckpoints);
     nodes = new BlobNodeRegistry(term, evidence, guard);
     observers = new BlobNodeObservers(term, nodes, evidence);
     placer = new BlobPlacer(term.getRandom(), term.getState().getBlobs());

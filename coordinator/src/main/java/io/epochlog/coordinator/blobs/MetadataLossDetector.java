@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rolled-back metadata reuses epochs, log indexes and Raft terms. So a leader saves no
  * checkpoint before it has compared some nodes, and the watermark identifies its checkpoint by a
- * hash.
+ * hash. Other commands count only once the leader has compared those nodes.
  *
  * <p>A loss is replicated, so that it outlasts the term and the node that showed it. It ends when
  * the coordinators' current directories are restored, or when the operator accepts it.
@@ -46,6 +46,7 @@ final class MetadataLossDetector {
   /** The first log entry of this term. Earlier leaders have named only lower ones. */
   private final long firstOwnIndex;
 
+  private final long inheritedCommandCount;
   private long highestBlobId;
   private String lossEvidence;
   private String foreignDiskError = "";
@@ -58,6 +59,7 @@ final class MetadataLossDetector {
     firstCheckWaits = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     firstOwnBlobId = blobs.getNextBlobId();
     firstOwnIndex = term.getLog().getAppliedIndex();
+    inheritedCommandCount = term.getState().getVerifiedCommandCount();
     lossEvidence = blobs.getLossEvidence();
   }
 
@@ -100,7 +102,7 @@ final class MetadataLossDetector {
                       : "job " + log.getSpec().getName()));
     } else if (isFirstCheck
         && nodeWatermark.getHistoryId() == blobs.getHistoryId()
-        && nodeWatermark.getLogIndex() >= Math.max(1, firstOwnIndex)) {
+        && (nodeWatermark.getLogIndex() >= Math.max(1, firstOwnIndex) || nodeWatermark.getVerifiedCommandCount() > inheritedCommandCount)) {
       recordLoss(nodeId + " knows of log entry " + nodeWatermark.getLogIndex());
     }
     if (firstCheckWaits.getPollCount() > 0) {
@@ -175,6 +177,7 @@ final class MetadataLossDetector {
             .orElse(isSameHistory ? nodeWatermark : CheckpointWatermark.getDefaultInstance())
             .toBuilder()
             .setHistoryId(blobs.getHistoryId())
+            .setVerifiedCommandCount(term.getState().getVerifiedCommandCount())
             .setLogIndex(term.getLog().getAppliedIndex())
             .build());
   }

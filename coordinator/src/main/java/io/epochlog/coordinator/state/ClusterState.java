@@ -46,10 +46,12 @@ public final class ClusterState {
   private final CommandLedger ledger;
   private String metadataId;
   private FeatureLevel featureLevel;
+  private long verifiedCommandCount;
 
   ClusterState(SnapshotHeader stored) {
     metadataId = stored.getMetadataId();
     featureLevel = FeatureLevel.fromNumber(stored.getFormatVersion());
+    verifiedCommandCount = stored.getVerifiedCommandCount();
     blobs = new BlobTable(stored);
     catalog = new JobCatalog(stored);
     ledger = new CommandLedger(stored);
@@ -65,6 +67,7 @@ public final class ClusterState {
         SnapshotHeader.newBuilder()
             .setFormatVersion(featureLevel.getNumber())
             .setMetadataId(metadataId)
+            .setVerifiedCommandCount(verifiedCommandCount)
             .addAllBlobNodes(blobNodes.values())
             .addAllWorkers(workers.values())
             .addAllNodeHealth(nodeHealth.values())
@@ -98,6 +101,17 @@ public final class ClusterState {
 
   void setFeatureLevel(FeatureLevel featureLevel) {
     this.featureLevel = featureLevel;
+  }
+
+  /** Returns the number of applied commands whose leader had ruled out a loss of metadata. */
+  public long getVerifiedCommandCount() {
+    return verifiedCommandCount;
+  }
+
+  void recordVerifiedCommand() {
+    if (featureLevel.isAtLeast(FeatureLevel.V0_5)) {
+      verifiedCommandCount++;
+    }
   }
 
   public BlobTable getBlobs() {

@@ -139,6 +139,9 @@ public final class MetadataStateMachine {
       } else {
         dispatchCommand(command, result);
       }
+      if (command.getVerified()) {
+        state.recordVerifiedCommand();
+      }
     } catch (RpcException refusal) {
       result.setError(refusal.getError());
     }

@@ -111,7 +111,7 @@ public final class CommandQueue {
 
   /** Like {@link #submitCommand}, but waits for the next {@link #flushCommands}. */
   public CompletableFuture<CommandResult> deferCommand(Command.Builder command) {
-    Command built = command.build();
+    Command built = command.setVerified(term.isMetadataVerified()).build();
     return addSubmission(built, built.toByteString());
   }
 

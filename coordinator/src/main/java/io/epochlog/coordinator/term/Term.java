@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class Term {
   private final long firstAssignmentVersion;
   private long assignmentVersion;
   private Runnable assignmentListener = () -> {};
+  private BooleanSupplier verificationCheck = () -> false;
   private ActorCounts actorCounts;
   private boolean stopped;
 
@@ -199,6 +201,15 @@ public final class Term {
   /** Sets what runs after each {@link #invalidateAssignments}. */
   public void setAssignmentListener(Runnable listener) {
     assignmentListener = listener;
+  }
+
+  /** Sets what tells whether this leader has ruled out a loss of metadata. */
+  public void setVerificationCheck(BooleanSupplier check) {
+    verificationCheck = check;
+  }
+
+  boolean isMetadataVerified() {
+    return verificationCheck.getAsBoolean();
   }
 
   /** Logs {@code message} and keeps it for the status. */
