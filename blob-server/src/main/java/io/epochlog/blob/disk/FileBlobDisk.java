@@ -230,7 +230,7 @@ public final class FileBlobDisk implements BlobDisk {
             Long.toString(watermark.getHistoryId()),
             Long.toString(watermark.getLogIndex()),
             Long.toString(watermark.getFingerprint()),
- Long.toString(watermark.getVerifiedCommandCount())));
+            Long.toString(watermark.getVerifiedCommandCount())));
   }
 
   private Writer createFile(Path file) throws IOException {

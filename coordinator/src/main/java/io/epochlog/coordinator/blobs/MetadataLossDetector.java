@@ -102,7 +102,8 @@ final class MetadataLossDetector {
                       : "job " + log.getSpec().getName()));
     } else if (isFirstCheck
         && nodeWatermark.getHistoryId() == blobs.getHistoryId()
-        && (nodeWatermark.getLogIndex() >= Math.max(1, firstOwnIndex) || nodeWatermark.getVerifiedCommandCount() > inheritedCommandCount)) {
+        && (nodeWatermark.getLogIndex() >= Math.max(1, firstOwnIndex)
+            || nodeWatermark.getVerifiedCommandCount() > inheritedCommandCount)) {
       recordLoss(nodeId + " knows of log entry " + nodeWatermark.getLogIndex());
     }
     if (firstCheckWaits.getPollCount() > 0) {

@@ -79,6 +79,7 @@ public final class NodeHealth {
   private final Consumer<String> eventListener;
   private final ConnectorHealth connectors;
   private final SuspectWorkers suspects = new SuspectWorkers(this);
+  private final LeaderDelay leaderDelay = new LeaderDelay();
   private final SortedMap<String, Entry> entries = new TreeMap<>();
   private final Map<String, Long> heartbeatNanos = new HashMap<>();
   private final Map<String, Long> diskNanos = new HashMap<>();
@@ -99,6 +100,10 @@ public final class NodeHealth {
 
   public ConnectorHealth getConnectors() {
     return connectors;
+  }
+
+  public LeaderDelay getLeaderDelay() {
+    return leaderDelay;
   }
 
   SuspectWorkers getSuspects() {

@@ -233,7 +233,8 @@ final class SlownessScores {
             2 * Math.clamp(relativeRate, 1, MAX_SIZE_FACTOR) * (double) peers.delayNanos()
                 + (double) MARGIN_NANOS / (hasLastingContention(sample) ? 4 : 1),
             (double) (SYNCS_PER_SEGMENT * diskNanos));
-    return (double) sample.delayNanos() - allowedNanos;
+    return (double) (sample.delayNanos() - health.getLeaderDelay().estimateReportDelayNanos())
+        - allowedNanos;
   }
 
   private double computePoints(WriterSample sample, Peers peers, long diskNanos) {

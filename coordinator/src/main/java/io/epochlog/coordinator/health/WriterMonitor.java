@@ -189,7 +189,8 @@ public final class WriterMonitor {
             lastReportNanos + MIN_REPORT_GAP_NANOS,
             3 * peerDelayNanos - MIN_DEADLINE_NANOS);
     long dataNanos = missingIds.stream().mapToLong(this::findDataDelayNanos).min().orElse(0);
-    return Math.min(maxPhaseNanos, (long) (doubt * (double) expectedNanos) + 2 * dataNanos);
+    long otherNanos = 2 * dataNanos + health.getLeaderDelay().estimateReportDelayNanos();
+    return Math.min(maxPhaseNanos, (long) (doubt * (double) expectedNanos) + otherNanos);
   }
 
   private void judgeCheckpoint(List<WriterSample> reported) {

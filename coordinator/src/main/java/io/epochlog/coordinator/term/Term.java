@@ -165,6 +165,7 @@ public final class Term {
   /** Advances the active time. Called once for each tick. */
   public void advanceClock() {
     long nowNanos = loop.getNanoTime();
+    health.getLeaderDelay().recordTick(nowNanos - lastTickNanos - options.tickInterval().toNanos());
     activeNanos +=
         Math.min(nowNanos - lastTickNanos, MAX_TICKS_PER_GAP * options.tickInterval().toNanos());
     lastTickNanos = nowNanos;

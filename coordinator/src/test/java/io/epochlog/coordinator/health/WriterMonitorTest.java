@@ -199,6 +199,29 @@ class WriterMonitorTest {
     assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, true", "300, false"})
+  void attributesLateReportsToALeaderWhoseLoopIsLate(long tickMillis, boolean expectedExclusion) {
+    for (int count = 0; count < 10; count++) {
+      fixture.health.getLeaderDelay().recordTick(Duration.ofMillis(tickMillis).toNanos());
+      fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? 1088 : 176));
+    }
+
+    assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2150", "100, 1250"})
+  void extendsTheDeadlineOnlyJustAfterALateTick(int punctualTickCount, long expectedMillis) {
+    fixture.health.getLeaderDelay().recordTick(Duration.ofMillis(300).toNanos());
+    for (int count = 0; count < punctualTickCount; count++) {
+      fixture.health.getLeaderDelay().recordTick(0);
+    }
+
+    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 20)))
+        .isEqualTo(expectedMillis);
+  }
+
   @Test
   void neverBlamesTheOnlyWorker() {
     HealthFixture single = new HealthFixture(1);

@@ -165,7 +165,9 @@ public final class GroupMonitor {
       }
       CompletableFuture<Reply> reply = coordinator.handleRequest(request, payload);
       if (request.hasPollAssignments()) {
-        HeldHeartbeat heartbeat = new HeldHeartbeat(request.getPollAssignments().getWorker().getNodeId(), loop.getNanoTime());
+        HeldHeartbeat heartbeat =
+            new HeldHeartbeat(
+                request.getPollAssignments().getWorker().getNodeId(), loop.getNanoTime());
         heldHeartbeats.add(heartbeat);
         reply.whenComplete(
             (_, _) -> {
