@@ -2,6 +2,7 @@ package io.epochlog.coordinator;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.leader.Leader;
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.state.blob.BlobTable;
@@ -36,34 +37,43 @@ import org.slf4j.helpers.NOPLogger;
  */
 final class LeaderWarmUp {
   private static final String NAME = "warm-up";
-  private static final String LOG_ID = new UUID(0, 1).toString();
   private static final int VNODES_PER_WORKER = 64;
   private static final int ROUND_COUNT = 16;
 
   /** Lets the leader's ticks act on one round of requests before the next. */
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(100);
 
+  /** With several jobs, a new leader adopts their writers after this many rounds. */
+  private static final int ROUNDS_PER_TERM = 6;
+
   private final EventLoop loop;
+  private final RandomGenerator random;
+  private final int jobCount;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
-  private final Leader leader;
   private final List<WarmUpWorker> workers = new ArrayList<>();
   private final CompletableFuture<ClusterState> result = new CompletableFuture<>();
+  private Leader leader;
 
-  LeaderWarmUp(EventLoop loop, RandomGenerator random, int workerCount) {
+  LeaderWarmUp(EventLoop loop, RandomGenerator random, int workerCount, int jobCount) {
     this.loop = loop;
-    leader =
-        new Leader(
-            new NodeId(NAME),
-            new Term(
-                loop,
-                random,
-                new InMemoryLog(loop, stateMachine::applyBatch),
-                CoordinatorOptions.DEFAULTS,
-                stateMachine,
-                NOPLogger.NOP_LOGGER));
+    this.random = random;
+    this.jobCount = jobCount;
+    leader = createLeader();
     for (int index = 0; index < workerCount; index++) {
       workers.add(new WarmUpWorker("worker-" + index, this));
     }
+  }
+
+  private Leader createLeader() {
+    return new Leader(
+        new NodeId(NAME),
+        new Term(
+            loop,
+            random,
+            new InMemoryLog(loop, stateMachine::applyBatch),
+            CoordinatorOptions.DEFAULTS,
+            stateMachine,
+            NOPLogger.NOP_LOGGER));
   }
 
   /** Completes with the private metadata. A failed request has no consequence. */
@@ -79,11 +89,26 @@ final class LeaderWarmUp {
       result.complete(stateMachine.getState());
       return;
     }
+    if (jobCount > 1 && roundNumber % ROUNDS_PER_TERM == 0) {
+      leader.stop();
+      // The entries of the old term are applied first.
+      loop.execute(
+          () -> {
+            leader = createLeader();
+            leader.start();
+            sendRound(roundNumber);
+          });
+    } else {
+      sendRound(roundNumber);
+    }
+  }
+
+  private void sendRound(int roundNumber) {
     for (int index = 0; index < Math.max(BlobTable.REPLICA_COUNT, workers.size()); index++) {
       sendRequest(createBlobHeartbeat("blob-" + index, roundNumber));
     }
     if (roundNumber == 2) {
-      sendRequest(createSubmission());
+      IntStream.range(0, jobCount).forEach(index -> sendRequest(createSubmission(index)));
     }
     workers.forEach(WarmUpWorker::sendPolls);
     loop.schedule(ROUND_INTERVAL, () -> runRound(roundNumber + 1));
@@ -109,23 +134,28 @@ final class LeaderWarmUp {
     }
   }
 
-  private static Request.Builder createBlobHeartbeat(String nodeId, int number) {
-    return Request.newBuilder()
-        .setBlobHeartbeat(
-            BlobHeartbeatRequest.newBuilder()
-                .setNodeVersion(NodeVersions.CURRENT)
-                .setNode(Replica.newBuilder().setNodeId(nodeId))
-                .setFailureDomain(nodeId)
-                .setHeartbeatNumber(number)
-                .setFreeBytes(1L << 40)
-                .setFullInventory(true));
+  private Request.Builder createBlobHeartbeat(String nodeId, int number) {
+    BlobHeartbeatRequest.Builder heartbeat =
+        BlobHeartbeatRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
+            .setNode(Replica.newBuilder().setNodeId(nodeId))
+            .setFailureDomain(nodeId)
+            .setHeartbeatNumber(number)
+            .setFreeBytes(1L << 40)
+            .setFullInventory(true);
+    for (BlobRecord blob : stateMachine.getState().getBlobs().getBlobsAfter(0)) {
+      if (blob.getNodeIdsList().contains(nodeId)) {
+        heartbeat.addReplicasBuilder().setBlobId(blob.getBlobId()).setLength(ROUND_COUNT);
+      }
+    }
+    return Request.newBuilder().setBlobHeartbeat(heartbeat);
   }
 
-  private Request.Builder createSubmission() {
-    int vnodeCount = VNODES_PER_WORKER * workers.size();
+  private Request.Builder createSubmission(int jobIndex) {
+    int vnodeCount = (jobCount > 1 ? VNODES_PER_WORKER / 4 : VNODES_PER_WORKER) * workers.size();
     JobSpec.Builder job =
         JobSpec.newBuilder()
-            .setName(NAME)
+            .setName(NAME + jobIndex)
             .setParallelism(3 * workers.size())
             .setVnodeCount(vnodeCount)
             .setCheckpointIntervalMs(ROUND_INTERVAL.toMillis())
@@ -133,7 +163,7 @@ final class LeaderWarmUp {
             .setSource(SourceSpec.getDefaultInstance());
     NewSink.Builder sink =
         NewSink.newBuilder()
-            .setSinkId(new UUID(0, 2).toString())
+            .setSinkId(new UUID(jobIndex, 2).toString())
             .setSpec(
                 SinkSpec.newBuilder()
                     .setName(NAME)
@@ -142,7 +172,7 @@ final class LeaderWarmUp {
     return Request.newBuilder()
         .setSubmitJob(
             SubmitJobRequest.newBuilder()
-                .setLogId(LOG_ID)
+                .setLogId(new UUID(jobIndex, 1).toString())
                 .setJob(job)
                 .addAllSplitIds(IntStream.range(0, vnodeCount).mapToObj(Integer::toString).toList())
                 .addSinks(sink));

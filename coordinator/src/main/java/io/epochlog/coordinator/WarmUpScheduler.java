@@ -20,10 +20,16 @@ final class WarmUpScheduler {
   private static final Duration SIZE_CHECK_INTERVAL = Duration.ofSeconds(3);
   private static final int LARGE_WRITER_COUNT = 32;
 
+  /** So many jobs share log entries, which takes other code. */
+  private static final int LARGE_JOB_COUNT = 64;
+
+  private static final int WORKERS_PER_JOB = 3;
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final Coordinator coordinator;
-  private volatile boolean finished;
+  private volatile boolean hasWarmedUpWriters;
+  private volatile boolean hasWarmedUpJobs;
 
   WarmUpScheduler(NodeRuntime runtime, EventLoop loop, Coordinator coordinator) {
     this.runtime = runtime;
@@ -32,40 +38,53 @@ final class WarmUpScheduler {
   }
 
   void start() {
-    loop.schedule(FIRST_DELAY, () -> warmUpLeader(1));
+    loop.schedule(FIRST_DELAY, () -> warmUpLeader(1, 1));
     loop.schedule(SIZE_CHECK_INTERVAL, this::checkClusterSize);
   }
 
   /** Returns whether this follower of a large cluster has yet to finish its warm-up. */
   boolean isPending() {
+    return needsWriterWarmUp() || needsJobWarmUp();
+  }
+
+  private boolean needsWriterWarmUp() {
     ClusterState state = coordinator.getState();
-    return !finished
+    return !hasWarmedUpWriters
         && !coordinator.isLeading()
         && state.getWorkers().size() * Math.max(1, state.getLogs().size()) >= LARGE_WRITER_COUNT;
   }
 
+  private boolean needsJobWarmUp() {
+    return !hasWarmedUpJobs
+        && !coordinator.isLeading()
+        && coordinator.getState().getLogs().size() >= LARGE_JOB_COUNT;
+  }
+
   private void checkClusterSize() {
-    if (!isPending()) {
+    if (needsWriterWarmUp()) {
+      TaskExecutor executor = runtime.createBackgroundExecutor("warm-up", 1);
+      warmUpLeader(LARGE_WRITER_COUNT, 1)
+          .thenRunAsync(WarmUpScheduler::warmUpRaft, executor)
+          .whenComplete(
+              (_, _) -> {
+                hasWarmedUpWriters = true;
+                executor.close();
+                loop.execute(this::checkClusterSize);
+              });
+    } else if (needsJobWarmUp()) {
+      warmUpLeader(WORKERS_PER_JOB, LARGE_JOB_COUNT).whenComplete((_, _) -> { hasWarmedUpJobs = true; loop.execute(this::checkClusterSize); });
+    } else {
       loop.schedule(SIZE_CHECK_INTERVAL, this::checkClusterSize);
-      return;
     }
-    TaskExecutor executor = runtime.createBackgroundExecutor("warm-up", 1);
-    warmUpLeader(LARGE_WRITER_COUNT)
-        .thenRunAsync(WarmUpScheduler::warmUpRaft, executor)
-        .whenComplete(
-            (_, _) -> {
-              finished = true;
-              executor.close();
-            });
   }
 
   /** The warm-up has its own thread of the lowest priority, so that it delays no Raft request. */
   @SuppressWarnings("ThreadPriorityCheck") // The priority affects only latency.
-  private CompletableFuture<?> warmUpLeader(int workerCount) {
+  private CompletableFuture<?> warmUpLeader(int workerCount, int jobCount) {
     Endpoint endpoint = runtime.createEndpoint("warm-up");
     endpoint.getLoop().execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
     return CompletableFuture.supplyAsync(
-            () -> new LeaderWarmUp(endpoint.getLoop(), runtime.createRandom(), workerCount),
+            () -> new LeaderWarmUp(endpoint.getLoop(), runtime.createRandom(), workerCount, jobCount),
             endpoint.getLoop())
         .thenCompose(LeaderWarmUp::runTerm)
         .whenComplete((_, _) -> endpoint.close());

@@ -9,6 +9,7 @@ import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
@@ -21,15 +22,14 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 
-/** Sends the requests of a worker with one writer and one sink task to a {@link LeaderWarmUp}. */
+/** Sends the requests of a worker, its writers and its sink tasks to a {@link LeaderWarmUp}. */
 final class WarmUpWorker {
   private final WorkerIdentity identity;
   private final LeaderWarmUp leader;
-  private long pollNumber;
-  private long blobId;
-  private long barrierEpoch;
-  private long segmentCount;
+  private final Map<String, Writer> writersByLogId = new HashMap<>();
 
   WarmUpWorker(String nodeId, LeaderWarmUp leader) {
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).build();
@@ -53,6 +53,41 @@ final class WarmUpWorker {
   }
 
   private void pollWriter(WriterAssignment assignment) {
+    writersByLogId
+        .computeIfAbsent(assignment.getStartPhase().getLogId(), _ -> new Writer(assignment))
+        .sendPoll();
+  }
+
+  private void pollLog(ReaderAssignment assignment) {
+    SinkTaskId sinkTask = SinkTaskMessages.createSinkTaskId(assignment, identity);
+    leader.sendRequest(
+        SinkTaskMessages.createReportRequest(
+            ReportSinkTaskRequest.newBuilder()
+                .setSinkTask(sinkTask)
+                .setState(SinkTaskState.SINK_TASK_RUNNING)
+                .setTruncation(assignment.getTruncation())));
+    leader.sendRequest(
+        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)));
+  }
+
+  private void sendReport(ReportPhaseRequest.Builder report) {
+    leader.sendRequest(Request.newBuilder().setReportPhase(report.setWorker(identity)));
+  }
+
+  /** Keeps its first assignment, because that of an adopted writer has no splits. */
+  private final class Writer {
+    private final WriterAssignment assignment;
+    private ReportPhaseRequest.Builder lastReport = ReportPhaseRequest.newBuilder();
+    private long pollNumber;
+    private long blobId;
+    private long barrierEpoch;
+    private long segmentCount;
+
+    Writer(WriterAssignment assignment) {
+      this.assignment = assignment;
+    }
+
+  void sendPoll() {
     PhaseId phase = assignment.getStartPhase();
     WriterId.Builder writer =
         WriterId.newBuilder()
@@ -80,12 +115,16 @@ final class WarmUpWorker {
     leader
         .sendRequest(Request.newBuilder().setPollWriter(poll))
         .thenAccept(
-            response -> reportSegment(assignment, response.getPollWriter().getBarrierEpoch()));
+            response -> reportSegment(response.getPollWriter()));
   }
 
   /** Reports one row of one byte in each vnode. */
-  private void reportSegment(WriterAssignment assignment, long epoch) {
+  private void reportSegment(PollWriterResponse response) {
+    long epoch = response.getBarrierEpoch();
     if (epoch <= barrierEpoch) {
+      if (response.getNeedsReport()) {
+        sendReport(lastReport);
+      }
       return;
     }
     barrierEpoch = epoch;
@@ -105,29 +144,15 @@ final class WarmUpWorker {
         .setLength(++segmentCount)
         .getIndexBuilder()
         .setSegmentNumber(epoch);
-    sendReport(
+    lastReport =
         ReportPhaseRequest.newBuilder()
             .setPhase(
                 assignment.getStartPhase().toBuilder()
                     .setKind(PhaseKind.CHECKPOINT)
                     .setEpoch(epoch))
             .addAllActors(assignment.getActorsList())
-            .setSegment(segment));
+            .setSegment(segment);
+    sendReport(lastReport);
   }
-
-  private void pollLog(ReaderAssignment assignment) {
-    SinkTaskId sinkTask = SinkTaskMessages.createSinkTaskId(assignment, identity);
-    leader.sendRequest(
-        SinkTaskMessages.createReportRequest(
-            ReportSinkTaskRequest.newBuilder()
-                .setSinkTask(sinkTask)
-                .setState(SinkTaskState.SINK_TASK_RUNNING)
-                .setTruncation(assignment.getTruncation())));
-    leader.sendRequest(
-        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)));
-  }
-
-  private void sendReport(ReportPhaseRequest.Builder report) {
-    leader.sendRequest(Request.newBuilder().setReportPhase(report.setWorker(identity)));
-  }
+}
 }

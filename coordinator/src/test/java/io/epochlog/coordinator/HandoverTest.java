@@ -101,13 +101,29 @@ class HandoverTest {
   @Test
   void warmUpCommitsRowsOfEveryWorker() {
     CompletableFuture<ClusterState> state =
-        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1), 4).runTerm();
+        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1), 4, 1).runTerm();
 
     scripted.runFor(Duration.ofSeconds(2));
 
     LogState log = Iterables.getOnlyElement(state.resultNow().getLogs());
     assertThat(log.getWriters().getPlan().getGroupsCount()).isEqualTo(4);
     assertThat(log.getSaved().getSequence(0)).isGreaterThan(5);
+  }
+
+  @Test
+  void warmUpWithManyJobsCommitsAfterEachAdoption() {
+    CompletableFuture<ClusterState> state =
+        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1), 3, 64).runTerm();
+
+    scripted.runFor(Duration.ofSeconds(2));
+
+    assertThat(state.resultNow().getLogs())
+        .hasSize(64)
+        .allSatisfy(
+            log -> {
+              assertThat(log.getWriters().getGeneration().value()).isOne();
+              assertThat(log.getSaved().getSequence(0)).isGreaterThan(8);
+            });
   }
 
   private CompletableFuture<Response> sendProbe(int holdMillis) {
