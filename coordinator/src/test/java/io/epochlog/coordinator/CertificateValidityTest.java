@@ -25,6 +25,7 @@ import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,6 +72,17 @@ class CertificateValidityTest {
 
     assertFailsWith("validity check failed", () -> trust.checkServerTrusted(invalid, "UNKNOWN"));
     assertFailsWith("validity check failed", () -> trust.checkClientTrusted(invalid, "UNKNOWN"));
+  }
+
+  @Test
+  void issuesCertificatesThatAClockAtTheUnixEpochAccepts() throws Exception {
+    TlsFiles files =
+        CertificateAuthority.openOrCreate(directory, "test")
+            .issueCredentials(directory, "coordinator-0", Role.COORDINATOR);
+    Credentials credentials = Credentials.readFiles(files, "test");
+
+    credentials.getCertificateChain().getFirst().checkValidity(Date.from(Instant.EPOCH));
+    credentials.createTrustManager(Set.of()).getAcceptedIssuers()[0].checkValidity(Date.from(Instant.EPOCH));
   }
 
   private TlsFiles writeFiles(int startDays) throws Exception {

@@ -44,7 +44,10 @@ public final class CertificateAuthority {
   private static final String AUTHORITY_CERTIFICATE = "authority.crt";
   private static final String AUTHORITY_KEY = "authority.key";
   private static final Duration VALIDITY = Duration.ofDays(3650);
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+
+  /** A machine without a hardware clock starts at this time, and must still reach its peers. */
+  private static final Instant VALIDITY_START = Instant.EPOCH;
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String clusterId;
@@ -153,12 +156,11 @@ public final class CertificateAuthority {
 
   private static X509v3CertificateBuilder createBuilder(
       X500Principal issuer, X500Principal subject, PublicKey publicKey) {
-    Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
         issuer,
         new BigInteger(127, RANDOM),
-        Date.from(now.minus(CLOCK_SKEW)),
-        Date.from(now.plus(VALIDITY)),
+        Date.from(VALIDITY_START),
+        Date.from(Instant.now().plus(VALIDITY)),
         subject,
         publicKey);
   }
