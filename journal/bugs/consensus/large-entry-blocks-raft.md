@@ -6,7 +6,11 @@
 
 **Cause.** Without an ICMP error, TCP retransmits the same segment for ever. No majority stores the entry, and all later entries follow it. Another leader has the same links.
 
-**Not fixed.** No fix was built. Smaller messages would not suffice, because TCP merges them into full segments. A small fixed segment size would cost every healthy cluster, and would only guess the MTU.
+**Partial fix.** When a replication connection is closed because its peer is silent, the next one sets `TCP_MAXSEG` to 536 bytes. Smaller messages would not suffice, because TCP merges them into full segments, and a small fixed size would cost every healthy cluster. With packets above 1,000 bytes dropped for 25 s between three real coordinators, the longest checkpoint took 25,075 ms before and 3,553 ms after, in one run each on a busy machine. Test: `SmallSegmentTest`.
+
+**Cost.** A follower that was frozen or cut off also gets small segments, until its connection ends.
+
+**Open.** Detecting the silence takes up to about 5 s, for each new leader. Other connections have no fallback, so a member that restarts during the fault may not complete its TLS handshakes.
 
 **Way on.** Correct the MTU, or let the kernel search for it. With `net.ipv4.tcp_mtu_probing=1` on the coordinators, the same run had a longest checkpoint of 4.5 s and a median of 17 ms. Each case ran once.
 

@@ -63,6 +63,12 @@ public interface Endpoint extends AutoCloseable {
   default void closeUploadConnections() {}
 
   /**
+   * Makes the connection that replaces a silent one use small TCP segments, because its link may
+   * drop large packets without an ICMP error. Any thread may call this.
+   */
+  default void enableSmallSegmentFallback() {}
+
+  /**
    * Returns the time since the peer at {@code address} last sent anything, or 0 without a
    * connection. A peer that is receiving or handling a request with a payload sends a keepalive
    * every {@link #KEEPALIVE_INTERVAL}, so a longer silence distinguishes a frozen or unreachable

@@ -53,6 +53,7 @@ final class ClientConnection extends Connection {
   private long lastReadNanos;
   private boolean transportReady;
   private boolean sentPayload;
+  private boolean closedAsSilent;
   private boolean calledSinceRead;
   private int silentTicks;
   private int unsentTicks;
@@ -243,7 +244,12 @@ final class ClientConnection extends Connection {
             link -> link instanceof SSLException && !(link instanceof SslClosedEngineException));
   }
 
+  boolean isClosedAsSilent() {
+    return closedAsSilent;
+  }
+
   private void closeAsSilent() {
+    closedAsSilent = true;
     long silentMillis = context.options().tickInterval().toMillis() * silentTicks;
     close(new IOException("the peer sent nothing for " + silentMillis + " ms"));
   }

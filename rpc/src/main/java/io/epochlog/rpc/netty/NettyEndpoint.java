@@ -34,6 +34,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -61,6 +62,12 @@ final class NettyEndpoint implements Endpoint {
   /** Below this many connections, two thread hops for each request cost more than they save. */
   static final int MAX_CONNECTIONS_ON_OWN_LOOP = 64;
 
+  /** Fits the 576 bytes that every IPv4 host must accept. The peer obeys it too. */
+  static final int SMALL_SEGMENT_BYTES = 536;
+
+  /** Linux's {@code IPPROTO_TCP} and {@code TCP_MAXSEG}. */
+  private static final ChannelOption<Integer> MAX_SEGMENT_BYTES = new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
+
   private static final int WARM_UP_BYTES = 384 << 10;
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
@@ -77,6 +84,10 @@ final class NettyEndpoint implements Endpoint {
   private final Map<String, ClientConnection> clients = new HashMap<>();
   private final Set<ServerConnection> servers = new HashSet<>();
   private final List<NettyEndpoint> ioEndpoints;
+  /** The addresses whose last connection was closed because the peer was silent. */
+  private final Set<String> silentAddresses = new HashSet<>();
+
+  private volatile boolean hasSmallSegmentFallback;
   private int nextIoIndex;
   private boolean closed;
 
@@ -164,6 +175,11 @@ final class NettyEndpoint implements Endpoint {
         .filter(ClientConnection::hasSentPayload)
         .toList()
         .forEach(connection -> connection.close(cause));
+  }
+
+  @Override
+  public void enableSmallSegmentFallback() {
+    hasSmallSegmentFallback = epoll;
   }
 
   @Override
@@ -257,16 +273,24 @@ final class NettyEndpoint implements Endpoint {
       return existing;
     }
     ClientConnection connection =
-        new ClientConnection(context, address, ended -> clients.remove(address, ended));
+        new ClientConnection(context, address, ended -> removeConnection(address, ended));
     clients.put(address, connection);
     loop.execute(() -> resolveAndConnect(address, connection));
     return connection;
   }
 
+  private void removeConnection(String address, ClientConnection connection) {
+    clients.remove(address, connection);
+    if (hasSmallSegmentFallback && connection.isClosedAsSilent()) {
+      silentAddresses.add(address);
+    }
+  }
+
   private void resolveAndConnect(String address, ClientConnection connection) {
+    boolean hasSmallSegments = silentAddresses.remove(address);
     try {
       if (InetAddresses.isInetAddress(Addresses.parseAddress(address).getHostString())) {
-        connectChannel(Addresses.resolveAddress(address, cluster), connection);
+        connectChannel(Addresses.resolveAddress(address, cluster), connection, hasSmallSegments);
         return;
       }
     } catch (IllegalArgumentException | ConfigException e) {
@@ -278,19 +302,23 @@ final class NettyEndpoint implements Endpoint {
         .whenComplete(
             (resolved, failure) -> {
               if (failure == null) {
-                connectChannel(resolved, connection);
+                connectChannel(resolved, connection, hasSmallSegments);
               } else {
                 connection.close(failure);
               }
             });
   }
 
-  private void connectChannel(InetSocketAddress address, ClientConnection connection) {
+  private void connectChannel(InetSocketAddress address, ClientConnection connection, boolean hasSmallSegments) {
     if (connection.isClosed()) {
       return;
     }
     TlsContexts tls = context.tls();
-    new Bootstrap()
+    Bootstrap bootstrap = new Bootstrap();
+    if (hasSmallSegments) {
+      bootstrap.option(MAX_SEGMENT_BYTES, SMALL_SEGMENT_BYTES);
+    }
+    bootstrap
         .group(group)
         .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

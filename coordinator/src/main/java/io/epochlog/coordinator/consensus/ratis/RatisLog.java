@@ -123,7 +123,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             options.electionTimeout());
     stopGuard = new StopGuard(membership, loop, runtime.createRandom(), new StopPeers());
     // Replication has its own loop, so that it does not wait for a busy leader.
-    ratisPeers = new PeerClient(context, runtime.createEndpoint("raft"));
+    Endpoint replicationEndpoint = runtime.createEndpoint("raft");
+    replicationEndpoint.enableSmallSegmentFallback();
+    ratisPeers = new PeerClient(context, replicationEndpoint);
     transport =
         new RatisTransport(
             membership,
