@@ -72,7 +72,12 @@ final class WarmUpScheduler {
                 loop.execute(this::checkClusterSize);
               });
     } else if (needsJobWarmUp()) {
-      warmUpLeader(WORKERS_PER_JOB, LARGE_JOB_COUNT).whenComplete((_, _) -> { hasWarmedUpJobs = true; loop.execute(this::checkClusterSize); });
+      warmUpLeader(WORKERS_PER_JOB, LARGE_JOB_COUNT)
+          .whenComplete(
+              (_, _) -> {
+                hasWarmedUpJobs = true;
+                loop.execute(this::checkClusterSize);
+              });
     } else {
       loop.schedule(SIZE_CHECK_INTERVAL, this::checkClusterSize);
     }
@@ -84,7 +89,8 @@ final class WarmUpScheduler {
     Endpoint endpoint = runtime.createEndpoint("warm-up");
     endpoint.getLoop().execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
     return CompletableFuture.supplyAsync(
-            () -> new LeaderWarmUp(endpoint.getLoop(), runtime.createRandom(), workerCount, jobCount),
+            () ->
+                new LeaderWarmUp(endpoint.getLoop(), runtime.createRandom(), workerCount, jobCount),
             endpoint.getLoop())
         .thenCompose(LeaderWarmUp::runTerm)
         .whenComplete((_, _) -> endpoint.close());

@@ -87,72 +87,73 @@ final class WarmUpWorker {
       this.assignment = assignment;
     }
 
-  void sendPoll() {
-    PhaseId phase = assignment.getStartPhase();
-    WriterId.Builder writer =
-        WriterId.newBuilder()
-            .setLogId(phase.getLogId())
-            .setGeneration(phase.getGeneration())
-            .setWorker(identity);
-    if (blobId == 0) {
-      AllocateBlobsRequest.Builder allocation =
-          AllocateBlobsRequest.newBuilder()
-              .setWriter(writer)
-              .addAllConstraints(Collections.nCopies(3, BlobConstraint.getDefaultInstance()));
-      leader
-          .sendRequest(Request.newBuilder().setAllocateBlobs(allocation))
-          .thenAccept(response -> blobId = response.getAllocateBlobs().getBlobs(0).getBlobId());
-      sendReport(
-          ReportPhaseRequest.newBuilder().setPhase(phase).addAllActors(assignment.getActorsList()));
-      return;
-    }
-    PollWriterRequest.Builder poll =
-        PollWriterRequest.newBuilder()
-            .setWriter(writer)
-            .setPollNumber(++pollNumber)
-            .setBarrierEpoch(barrierEpoch)
-            .setUnfinishedSplitCount(1);
-    leader
-        .sendRequest(Request.newBuilder().setPollWriter(poll))
-        .thenAccept(
-            response -> reportSegment(response.getPollWriter()));
-  }
-
-  /** Reports one row of one byte in each vnode. */
-  private void reportSegment(PollWriterResponse response) {
-    long epoch = response.getBarrierEpoch();
-    if (epoch <= barrierEpoch) {
-      if (response.getNeedsReport()) {
-        sendReport(lastReport);
+    void sendPoll() {
+      PhaseId phase = assignment.getStartPhase();
+      WriterId.Builder writer =
+          WriterId.newBuilder()
+              .setLogId(phase.getLogId())
+              .setGeneration(phase.getGeneration())
+              .setWorker(identity);
+      if (blobId == 0) {
+        AllocateBlobsRequest.Builder allocation =
+            AllocateBlobsRequest.newBuilder()
+                .setWriter(writer)
+                .addAllConstraints(Collections.nCopies(3, BlobConstraint.getDefaultInstance()));
+        leader
+            .sendRequest(Request.newBuilder().setAllocateBlobs(allocation))
+            .thenAccept(response -> blobId = response.getAllocateBlobs().getBlobs(0).getBlobId());
+        sendReport(
+            ReportPhaseRequest.newBuilder()
+                .setPhase(phase)
+                .addAllActors(assignment.getActorsList()));
+        return;
       }
-      return;
+      PollWriterRequest.Builder poll =
+          PollWriterRequest.newBuilder()
+              .setWriter(writer)
+              .setPollNumber(++pollNumber)
+              .setBarrierEpoch(barrierEpoch)
+              .setUnfinishedSplitCount(1);
+      leader
+          .sendRequest(Request.newBuilder().setPollWriter(poll))
+          .thenAccept(response -> reportSegment(response.getPollWriter()));
     }
-    barrierEpoch = epoch;
-    SegmentReport.Builder segment = SegmentReport.newBuilder().setSegmentNumber(epoch);
-    for (SplitState split : assignment.getSplitsList()) {
+
+    /** Reports one row of one byte in each vnode. */
+    private void reportSegment(PollWriterResponse response) {
+      long epoch = response.getBarrierEpoch();
+      if (epoch <= barrierEpoch) {
+        if (response.getNeedsReport()) {
+          sendReport(lastReport);
+        }
+        return;
+      }
+      barrierEpoch = epoch;
+      SegmentReport.Builder segment = SegmentReport.newBuilder().setSegmentNumber(epoch);
+      for (SplitState split : assignment.getSplitsList()) {
+        segment
+            .getCountsBuilder()
+            .addVnodes(split.getVnodes().getStart())
+            .addFirstSequences(segmentCount)
+            .addRowCounts(1)
+            .addStoredBytes(1);
+        segment.getOffsetsBuilder().addSplitIndexes(split.getSplitIndex()).addLengths(0);
+      }
       segment
-          .getCountsBuilder()
-          .addVnodes(split.getVnodes().getStart())
-          .addFirstSequences(segmentCount)
-          .addRowCounts(1)
-          .addStoredBytes(1);
-      segment.getOffsetsBuilder().addSplitIndexes(split.getSplitIndex()).addLengths(0);
+          .addExtentsBuilder()
+          .setBlobId(blobId)
+          .setLength(++segmentCount)
+          .getIndexBuilder()
+          .setSegmentNumber(epoch);
+      lastReport =
+          ReportPhaseRequest.newBuilder()
+              .setPhase(
+                  assignment.getStartPhase().toBuilder()
+                      .setKind(PhaseKind.CHECKPOINT)
+                      .setEpoch(epoch))
+              .addAllActors(assignment.getActorsList())
+              .setSegment(segment);
+      sendReport(lastReport);
     }
-    segment
-        .addExtentsBuilder()
-        .setBlobId(blobId)
-        .setLength(++segmentCount)
-        .getIndexBuilder()
-        .setSegmentNumber(epoch);
-    lastReport =
-        ReportPhaseRequest.newBuilder()
-            .setPhase(
-                assignment.getStartPhase().toBuilder()
-                    .setKind(PhaseKind.CHECKPOINT)
-                    .setEpoch(epoch))
-            .addAllActors(assignment.getActorsList())
-            .setSegment(segment);
-    sendReport(lastReport);
   }
-}
 }

@@ -82,7 +82,10 @@ class CertificateValidityTest {
     Credentials credentials = Credentials.readFiles(files, "test");
 
     credentials.getCertificateChain().getFirst().checkValidity(Date.from(Instant.EPOCH));
-    credentials.createTrustManager(Set.of()).getAcceptedIssuers()[0].checkValidity(Date.from(Instant.EPOCH));
+    credentials
+        .createTrustManager(Set.of())
+        .getAcceptedIssuers()[0]
+        .checkValidity(Date.from(Instant.EPOCH));
   }
 
   private TlsFiles writeFiles(int startDays) throws Exception {

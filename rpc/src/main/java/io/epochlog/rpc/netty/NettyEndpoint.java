@@ -66,7 +66,8 @@ final class NettyEndpoint implements Endpoint {
   static final int SMALL_SEGMENT_BYTES = 536;
 
   /** Linux's {@code IPPROTO_TCP} and {@code TCP_MAXSEG}. */
-  private static final ChannelOption<Integer> MAX_SEGMENT_BYTES = new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
+  private static final ChannelOption<Integer> MAX_SEGMENT_BYTES =
+      new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
 
   private static final int WARM_UP_BYTES = 384 << 10;
   private static final Duration WARM_UP_TIMEOUT = Duration.ofSeconds(1);
@@ -84,6 +85,7 @@ final class NettyEndpoint implements Endpoint {
   private final Map<String, ClientConnection> clients = new HashMap<>();
   private final Set<ServerConnection> servers = new HashSet<>();
   private final List<NettyEndpoint> ioEndpoints;
+
   /** The addresses whose last connection was closed because the peer was silent. */
   private final Set<String> silentAddresses = new HashSet<>();
 
@@ -309,7 +311,8 @@ final class NettyEndpoint implements Endpoint {
             });
   }
 
-  private void connectChannel(InetSocketAddress address, ClientConnection connection, boolean hasSmallSegments) {
+  private void connectChannel(
+      InetSocketAddress address, ClientConnection connection, boolean hasSmallSegments) {
     if (connection.isClosed()) {
       return;
     }

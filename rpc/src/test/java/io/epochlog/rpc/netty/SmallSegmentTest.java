@@ -46,7 +46,8 @@ class SmallSegmentTest {
         client.enableSmallSegmentFallback();
       }
 
-      assertThat(awaitFailure(sendRequest(client, address, PING))).hasMessageContaining("sent nothing");
+      assertThat(awaitFailure(sendRequest(client, address, PING)))
+          .hasMessageContaining("sent nothing");
       client.getLoop().execute(() -> client.connect(address));
 
       assertThat(segmentSizes.take()).isGreaterThan(NettyEndpoint.SMALL_SEGMENT_BYTES);
@@ -70,7 +71,8 @@ class SmallSegmentTest {
                     segmentSizes.add(channel.tcpInfo().sndMss());
                   }
                 });
-    InetSocketAddress address = (InetSocketAddress) server.bind("127.0.0.1", 0).sync().channel().localAddress();
+    InetSocketAddress address =
+        (InetSocketAddress) server.bind("127.0.0.1", 0).sync().channel().localAddress();
     return "127.0.0.1:" + address.getPort();
   }
 }

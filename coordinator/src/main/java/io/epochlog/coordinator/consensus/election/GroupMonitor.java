@@ -1,16 +1,13 @@
 package io.epochlog.coordinator.consensus.election;
 
-import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Multiset;
 import io.epochlog.coordinator.consensus.Membership;
 import io.epochlog.coordinator.consensus.PeerClient;
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.ratis.MemberContext;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
-import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.Reply;
@@ -59,18 +56,11 @@ public final class GroupMonitor {
   private static final long LATE_REPORT_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long WORKER_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
-
-  /** A worker searches for the leader once its heartbeat has had no answer for this long. */
-  private static final long LATE_HEARTBEAT_NANOS =
-      CoordinatorClient.Options.DEFAULT.leaderProbeDelay().toNanos();
-
   private static final long LAST_ENTRY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
 
   /** Follow each periodic report, so that a loss of 3% shows within a second or two. */
   private static final int EXTRA_ROUND_TRIP_COUNT = 3;
-
-  private record HeldHeartbeat(String workerId, long arrivalNanos) {}
 
   private final Membership membership;
   private final PeerClient peers;
@@ -85,6 +75,7 @@ public final class GroupMonitor {
   private final ProbeCounter probingNodes = new ProbeCounter(Duration.ofMillis(500));
   private final ProbeCounter searchingNodes = new ProbeCounter(Duration.ofMillis(500));
   private final ProbeCounter reachedNodes = new ProbeCounter(Duration.ofMillis(100));
+  private final WorkerHeartbeats heartbeats = new WorkerHeartbeats();
   private @Nullable LeaderMonitor leaderMonitor;
   private MemberReport ownReport = MemberReport.getDefaultInstance();
   private MemberReport broadcastReport = MemberReport.getDefaultInstance();
@@ -100,8 +91,6 @@ public final class GroupMonitor {
   private TickRate tickRate = TickRate.ALERT;
   private boolean stopped;
   private long lastWorkerHeartbeatActiveNanos;
-  private volatile boolean hasNewWorkerHeartbeat;
-  private final Multiset<HeldHeartbeat> heldHeartbeats = ConcurrentHashMultiset.create();
   private volatile long surveyNumber;
 
   /** Creates a monitor that sends its reports through a new endpoint of {@code runtime}. */
@@ -165,15 +154,8 @@ public final class GroupMonitor {
       }
       CompletableFuture<Reply> reply = coordinator.handleRequest(request, payload);
       if (request.hasPollAssignments()) {
-        HeldHeartbeat heartbeat =
-            new HeldHeartbeat(
-                request.getPollAssignments().getWorker().getNodeId(), loop.getNanoTime());
-        heldHeartbeats.add(heartbeat);
-        reply.whenComplete(
-            (_, _) -> {
-              hasNewWorkerHeartbeat = true;
-              heldHeartbeats.remove(heartbeat);
-            });
+        String workerId = request.getPollAssignments().getWorker().getNodeId();
+        heartbeats.recordHeartbeat(workerId, loop.getNanoTime(), reply);
       }
       return request.hasPollAssignments() || request.hasBlobHeartbeat()
           ? reply.thenApply(this::announceSurvey)
@@ -240,20 +222,6 @@ public final class GroupMonitor {
     reachedNodes.recordProbe(sampler.getActiveNanos(), sender.build());
   }
 
-  /**
-   * A worker learns of a survey from the answer to its heartbeat. If this leader holds that answer,
-   * as it does until a majority has confirmed it, the link is not at fault.
-   */
-  private void recordLateHeartbeats(long nowNanos) {
-    for (HeldHeartbeat heartbeat : heldHeartbeats) {
-      if (nowNanos - heartbeat.arrivalNanos() >= LATE_HEARTBEAT_NANOS) {
-        reachedNodes.recordProbe(
-            sampler.getActiveNanos(),
-            ProbeLeaderRequest.newBuilder().setWorkerId(heartbeat.workerId()).build());
-      }
-    }
-  }
-
   private synchronized void recordProbe(ProbeLeaderRequest probe) {
     if (!probe.getSurvey()) {
       probingNodes.recordProbe(sampler.getActiveNanos(), probe);
@@ -272,12 +240,11 @@ public final class GroupMonitor {
     }
     long nowNanos = loop.getNanoTime();
     sampler.takeSamples(dueNanos, leaderMonitor != null || tickRate != TickRate.STEADY);
-    if (!heldHeartbeats.isEmpty() || hasNewWorkerHeartbeat || leaderMonitor == null) {
-      hasNewWorkerHeartbeat = false;
+    if (heartbeats.takeActivity() || leaderMonitor == null) {
       lastWorkerHeartbeatActiveNanos = sampler.getActiveNanos();
     }
     if (surveyNumber != 0) {
-      recordLateHeartbeats(nowNanos);
+      heartbeats.countLateWorkers(nowNanos, reachedNodes, sampler.getActiveNanos());
     }
     List<MemberReport> members = updateState();
     boolean hasMajority = members.size() >= membership.getMajorityCount();
