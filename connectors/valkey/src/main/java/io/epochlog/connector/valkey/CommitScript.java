@@ -70,7 +70,7 @@ final class CommitScript {
                   IntStream.of(index, counts.valueCountIndex(), counts.rowCountIndex())
                       .forEach(column -> sumCounts.add(Ints.indexOf(valueIndexes, column) + 1)));
     }
-    columnDefinitions = packValues(fieldNames, functionNames, sumCounts, options.listCountNames());
+    columnDefinitions = packValues(fieldNames, functionNames, sumCounts, options.listCountNames(), options.recordsKeys());
     String progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
     // claim.lua deletes the hash of this name.
     String stagingName = progressKey + ":staged:" + token;
@@ -83,7 +83,8 @@ final class CommitScript {
             statesKey,
             PositionFilter.formatMovedKey(keySpace, claim.logId()),
             CountLayouts.formatRegistryKey(keySpace),
-            stagingName);
+            stagingName,
+            keySpace.formatCreatedKeysKey());
   }
 
   /** Returns the states that the keys of {@code changes} have after the staged parts. */

@@ -45,6 +45,6 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
     } else {
       hashKeys.forEach(transaction::unlink);
     }
-    transaction.unlink(CountLayouts.formatRegistryKey(keySpace));
+    transaction.unlink(CountLayouts.formatRegistryKey(keySpace), keySpace.formatCreatedKeysKey());
   }
 }

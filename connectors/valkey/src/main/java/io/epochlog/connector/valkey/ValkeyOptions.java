@@ -1,5 +1,6 @@
 package io.epochlog.connector.valkey;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
  * The options of a Valkey sink.
  *
  * @param aggregation absent in mode upsert
+ * @param recordsKeys whether a grouped sink lists the keys that it creates. Release 0.4.0 would not
+ *     remove a key from that list when it deletes the hash.
  */
 record ValkeyOptions(
     Schema schema,
@@ -28,7 +31,8 @@ record ValkeyOptions(
     Optional<SecretVariable> passwordVariable,
     Optional<Path> passwordFile,
     Optional<Path> caFile,
-    int maxConnections) {
+    int maxConnections,
+    boolean recordsKeys) {
   /** A Lua call takes fewer than 8,000 arguments, of which HSET needs two for each field. */
   private static final int MAX_COLUMN_COUNT = 3900;
 
@@ -45,7 +49,8 @@ record ValkeyOptions(
             options.findSecretVariable("password_env"),
             options.findString("password_file").map(_ -> options.getPath("password_file")),
             options.findString("ca_file").map(_ -> options.getPath("ca_file")),
-            (int) options.getLong("max_connections", 4, 1, 1024));
+            (int) options.getLong("max_connections", 4, 1, 1024),
+ options.getFeatureLevel().isAtLeast(FeatureLevel.V0_5));
     if (parsed.shards.isEmpty()) {
       throw options.createMissingKeyError("url");
     }

@@ -1,14 +1,15 @@
 -- Applies the changes of some vnodes, and stores their progress. It follows merge.lua.
 -- A script that fails keeps its earlier writes, so every check precedes the first write.
 -- KEYS: the hashes of the progress, the internal counts, the key states, the moved keys, the
--- layouts of counts (CountLayouts.java) and the staged parts.
+-- layouts of counts (CountLayouts.java), the staged parts and the keys that grouped sinks created.
 -- ARGV: see CommitScript.java.
 local call, try_call, has_permission, unpack = redis.call, redis.pcall, redis.acl_check_cmd, unpack
-local progress_key, counts_key, states_key, moved_key, layouts_key, staging_key = unpack(KEYS)
+local progress_key, counts_key, states_key, moved_key, layouts_key, staging_key, created_key =
+  unpack(KEYS)
 local key_prefix, is_upsert, sequence_increment = ARGV[1], ARGV[2] == 'upsert', ARGV[3]
 local owner_field, expected_script_count = 'owner:' .. ARGV[4], ARGV[5]
 local staged_part_count = tonumber(ARGV[6])
-local field_names, function_names, sum_counts, count_names = cmsgpack.unpack(ARGV[7])
+local field_names, function_names, sum_counts, count_names, records_keys = cmsgpack.unpack(ARGV[7])
 local progress_fields = cmsgpack.unpack(ARGV[8])
 local field_count, column_count = #field_names, #function_names
 local has_counts = column_count > field_count
@@ -74,6 +75,17 @@ end
 -- A row has the value of each column, or false for null. The internal counts are the last columns.
 local keys, key_count, rows, deletes, other_counts = {}, 0, {}, {}, {}
 
+-- The keys of a grouped sink that had none of its fields before this script.
+local new_keys = {}
+local BATCH_KEY_COUNT = 1000
+
+local function has_fields(row)
+  for column = 1, field_count do
+    if row[column] then return true end
+  end
+  return false
+end
+
 local function get_count(key, column)
   local other = other_counts[key] and other_counts[key][column]
   return other and add_integers(rows[key][column], other) or rows[key][column]
@@ -92,6 +104,9 @@ local function merge_changes(changes)
           .. '. SCAN with MATCH and TYPE finds a key of another type; delete or rename it')
       end
       if not has_permission('HSET', key, '', '') then return refuse_command('HSET') end
+      if records_keys and not is_upsert and not has_fields(row) then
+        new_keys[#new_keys + 1] = key
+      end
       if has_counts then
         for count in string.gmatch(call('HGET', counts_key, key) or '', '%S+') do
           row[#row + 1] = count
@@ -153,7 +168,48 @@ for part = 1, staged_part_count + 1 do
   if failure then return failure end
 end
 
+local missing_keys = {}
+for first = 1, #new_keys, BATCH_KEY_COUNT do
+  local last = math.min(first + BATCH_KEY_COUNT - 1, #new_keys)
+  for index, was_created in ipairs(call('HMGET', created_key, unpack(new_keys, first, last))) do
+    local key = new_keys[first + index - 1]
+    if was_created and call('HLEN', key) == 0 then missing_keys[#missing_keys + 1] = key end
+  end
+end
+if #missing_keys > 0 then
+  -- An error must not contain a value of a row.
+  local report_key = 'epochlog:missing-' .. sub(created_key, #'epochlog:' + 1)
+  for _, key in ipairs(missing_keys) do try_call('HSET', report_key, key, '') end
+  return redis.error_reply(format('REJECTED another client has deleted or expired hashes with '
+    .. 'aggregates, which HKEYS %s lists. Write their values again; or, to aggregate only later '
+    .. 'rows, run HDEL %s KEY for each, or UNLINK that hash for all', report_key, created_key))
+end
+
+-- A sink that empties a hash removes its entry.
+local created_fields = {}
+if is_upsert then
+  if #deletes > 0 and call('HLEN', created_key) > 0 then
+    for index = 1, #deletes do
+      if deletes[index][1] == 'DEL' then
+        deletes[#deletes + 1] = {'HDEL', created_key, deletes[index][2]}
+      end
+    end
+  end
+elseif records_keys then
+  for index = 1, #deletes do
+    local key = deletes[index][2]
+    if not has_fields(rows[key]) then deletes[#deletes + 1] = {'HDEL', created_key, key} end
+  end
+  for _, key in ipairs(new_keys) do
+    if has_fields(rows[key]) then
+      local length = #created_fields
+      created_fields[length + 1], created_fields[length + 2] = key, ''
+    end
+  end
+end
+
 if #moved_keys > 0 and not has_permission('HSET', moved_key, '', '')
+  or #created_fields > 0 and not has_permission('HSET', created_key, '', '')
   or #state_keys > 0 and not has_permission('HSET', states_key, '', '') then
   return refuse_command('HSET')
 end
@@ -166,6 +222,10 @@ call('HSET', progress_key, owner_field, format('%d', script_count + 1), unpack(p
 for _, key in ipairs(state_keys) do call('HSET', states_key, key, next_states[key]) end
 call('HINCRBY', progress_key, 'sequence_sum', sequence_increment)
 for index = 1, #moved_keys do call('HSET', moved_key, moved_keys[index], '') end
+for first = 1, #created_fields, 2 * BATCH_KEY_COUNT do
+  local last = math.min(first + 2 * BATCH_KEY_COUNT - 1, #created_fields)
+  call('HSET', created_key, unpack(created_fields, first, last))
+end
 local assignment = {}
 for index = 1, key_count do
   local key = keys[index]

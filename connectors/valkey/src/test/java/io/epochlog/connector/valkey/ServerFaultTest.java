@@ -1,5 +1,12 @@
 package io.epochlog.connector.valkey;
 
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.row.Operation;
+import java.util.UUID;
+import java.util.List;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.Generation;
+import io.epochlog.client.connector.SinkClaim;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
@@ -106,14 +113,62 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @Test
-  void stopsAtASumThatAnotherClientHasDeleted() throws Exception {
+  void stopsAtASumThatAnotherClientHasDeletedOrExpired() throws Exception {
     SinkDriver driver = openSumDriver();
-    driver.addRow(0, "a", 1).commitRows();
+    driver.addRow(0, "a", 1).addRow(0, "b", 1).addRow(0, "c", 1).commitRows();
     Jedis client = openClient();
     client.del("card:a");
+    client.pexpireAt("card:b", 1);
+
+    driver.addRow(0, "c", 2).addRow(0, "a", 2).addRow(0, "b", 2);
+    assertFailure(REJECTED, "HKEYS epochlog:missing-keys:1:card:", driver::commitRows);
+    assertThat(client.hkeys("epochlog:missing-keys:1:card:"))
+        .containsExactlyInAnyOrder("card:a", "card:b");
+
+    client.hset("card:a", "v0", "1");
+    client.hdel("epochlog:keys:1:card:", "card:b");
+    openSumDriver().addRow(0, "c", 2).addRow(0, "a", 2).addRow(0, "b", 2).commitRows();
+    assertThat(List.of("a", "b", "c"))
+        .map(key -> client.hget("card:" + key, "v0"))
+        .containsExactly("3", "2", "3");
+  }
+
+  @Test
+  void continuesAKeyThatAnotherSinkHasDeleted() throws Exception {
+    SinkDriver sums = openSumDriver();
+    sums.addRow(0, "a", 1).commitRows();
+    claimVnodes(
+            new SinkDriver(
+                new ValkeySinkFactory().createSink(createUpsertOptions(), SCHEMA),
+                SCHEMA,
+                new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES)))
+        .addChange(Operation.DELETE, 0, "a", null)
+        .commitRows();
+
+    sums.addRow(0, "a", 2).commitRows();
+
+    assertThat(openClient().hget("card:a", "v0")).isEqualTo("2");
+  }
+
+  /** A worker of release 0.4.0 would delete a hash and leave its entry. */
+  @Test
+  void recordsNoKeyBeforeTheFinalization() throws Exception {
+    openDriver(createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_4), SCHEMA)
+        .addRow(0, "a", 1)
+        .commitRows();
+
+    assertThat(openClient().keys("epochlog:keys:*")).isEmpty();
+  }
+
+  @Test
+  void stopsAtASumThatAnotherClientHasRestored() throws Exception {
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 1).addRow(0, "a", 1).commitRows();
+    Jedis client = openClient();
+    client.hset("card:a", "v0", "1");
 
     ExpectedFailure.assertFailsWith(
-        "the sum of 1 and 2 is 2",
+        "the sum of 1, 1 and 2 is 3",
         () -> {
           try {
             driver.addRow(0, "a", 2).commitRows();
@@ -122,7 +177,7 @@ class ServerFaultTest extends ValkeyFixture {
             return;
           }
           String sum = client.hget("card:a", "v0");
-          assertThat(sum).withFailMessage("the sum of 1 and 2 is %s", sum).isEqualTo("3");
+          assertThat(sum).withFailMessage("the sum of 1, 1 and 2 is %s", sum).isEqualTo("4");
         });
   }
 
