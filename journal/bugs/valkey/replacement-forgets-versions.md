@@ -6,6 +6,8 @@
 
 **Fix.** The name of the states' hash identifies the column, so the index is ignored.
 
-**Cost.** None.
+**A renamed column.** An independent model tester of that fix replaced `revision` by `revision AS version`, and late rows won again. The filter now also reads the field and the states of each name under which a predecessor on that prefix stored the same column of the log.
 
-**Test.** `SuccessionTest.keepsVersionsAndDeletesWhenTheVersionColumnMoves`
+**Cost.** Two more pipelined `HGET` for each key and former name; not measured.
+
+**Test.** `SuccessionTest.keepsVersionsAndDeletesWhenTheVersionColumnMoves`, `keepsVersionsAndDeletesWhenAQueryRenamesTheVersionColumn`

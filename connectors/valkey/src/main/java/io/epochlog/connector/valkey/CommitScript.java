@@ -70,7 +70,9 @@ final class CommitScript {
                   IntStream.of(index, counts.valueCountIndex(), counts.rowCountIndex())
                       .forEach(column -> sumCounts.add(Ints.indexOf(valueIndexes, column) + 1)));
     }
-    columnDefinitions = packValues(fieldNames, functionNames, sumCounts, options.listCountNames(), options.recordsKeys());
+    columnDefinitions =
+        packValues(
+            fieldNames, functionNames, sumCounts, options.listCountNames(), options.recordsKeys());
     String progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
     // claim.lua deletes the hash of this name.
     String stagingName = progressKey + ":staged:" + token;

@@ -242,7 +242,7 @@ final class KeySpaceOwnership {
       throws SinkException, IOException {
     StaleMetadata stale =
         isOnlyWriter && !displaced.isEmpty()
-            ? StaleMetadata.readMetadata(client, options, stepListener)
+            ? StaleMetadata.readMetadata(client, options, claim, stepListener)
             : null;
     String sinkId = claim.sinkId().toString();
     WriterRecord record =

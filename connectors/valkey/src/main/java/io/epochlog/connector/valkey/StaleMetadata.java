@@ -1,5 +1,6 @@
 package io.epochlog.connector.valkey;
 
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,15 +18,21 @@ import redis.clients.jedis.Transaction;
 record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared) {
   /** The key space must have no keys. */
   static StaleMetadata readMetadata(
-      Jedis client, ValkeyOptions options, Consumer<String> stepListener)
+      Jedis client, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
       throws IOException, SinkException {
     KeySpace keySpace = options.keySpace();
     List<String> hashKeys = new ArrayList<>(CountLayouts.readLayouts(client, options).keySet());
     hashKeys.addAll(client.hkeys(CountLayouts.formatRegistryKey(keySpace)));
     // If the sinks themselves have deleted every key, those deletes still apply.
-    if (options.keyOrder().hasVersion()
-        && VersionFilter.hasUndeletedKey(client, options, stepListener)) {
-      hashKeys.add(VersionFilter.formatStatesKey(options));
+    List<String> statesKeys =
+        VersionNames.listNames(options, claim).stream()
+            .map(name -> VersionFilter.formatStatesKey(options, name))
+            .toList();
+    for (String statesKey : statesKeys) {
+      if (VersionFilter.hasUndeletedKey(client, options, statesKey, stepListener)) {
+        hashKeys.addAll(statesKeys);
+        break;
+      }
     }
     return new StaleMetadata(
         keySpace,

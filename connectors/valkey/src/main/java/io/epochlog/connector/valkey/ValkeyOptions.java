@@ -1,11 +1,11 @@
 package io.epochlog.connector.valkey;
 
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SecretVariable;
 import io.epochlog.connector.sql.KeyOrderOptions;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -50,7 +50,7 @@ record ValkeyOptions(
             options.findString("password_file").map(_ -> options.getPath("password_file")),
             options.findString("ca_file").map(_ -> options.getPath("ca_file")),
             (int) options.getLong("max_connections", 4, 1, 1024),
- options.getFeatureLevel().isAtLeast(FeatureLevel.V0_5));
+            options.getFeatureLevel().isAtLeast(FeatureLevel.V0_5));
     if (parsed.shards.isEmpty()) {
       throw options.createMissingKeyError("url");
     }

@@ -99,7 +99,10 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
     return new ValkeyConnection(
         options,
         claim,
-        options.keyOrder().hasVersion() ? new VersionFilter(options, claim.logId(), null) : null);
+        options.keyOrder().hasVersion()
+            ? new VersionFilter(
+                options, claim.logId(), VersionNames.listNames(options, claim), null)
+            : null);
   }
 
   @Override
@@ -108,7 +111,8 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
         options,
         claim,
         options.keyOrder().hasVersion()
-            ? new VersionFilter(options, claim.logId(), rules)
+            ? new VersionFilter(
+                options, claim.logId(), VersionNames.listNames(options, claim), rules)
             : new PositionFilter(options, claim.logId(), rules));
   }
 

@@ -33,23 +33,28 @@ import redis.clients.jedis.resps.ScanResult;
  * Passes only the changes that {@code version_column} shows to be a key's newest. A key's state is
  * a tag of the log that has written it, and a {@link KeyHistory}.
  *
+ * @param versionNames see {@link VersionNames#listNames}
  * @param rules null unless different vnodes of a key are different splits
  */
-record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyOrderRule> rules)
+record VersionFilter(
+    ValkeyOptions options,
+    LogId logId,
+    List<String> versionNames,
+    @Nullable Supplier<KeyOrderRule> rules)
     implements ChangeFilter {
   private static final int TAG_BYTES = Long.BYTES;
 
-  static String formatStatesKey(ValkeyOptions options) {
-    return options
-        .keySpace()
-        .formatMetadataKey(
-            "versions", options.schema().getColumn(options.keyOrder().versionIndex()).name());
+  /** What a key has under one name of the version column. */
+  private record StoredVersion(Supplier<ByteString> state, Response<byte[]> field) {}
+
+  static String formatStatesKey(ValkeyOptions options, String versionName) {
+    return options.keySpace().formatMetadataKey("versions", versionName);
   }
 
   /** Returns whether the state of some key of the key space says that it has a hash. */
-  static boolean hasUndeletedKey(Jedis client, ValkeyOptions options, Consumer<String> stepListener)
+  static boolean hasUndeletedKey(
+      Jedis client, ValkeyOptions options, String statesKey, Consumer<String> stepListener)
       throws SinkException {
-    String statesKey = formatStatesKey(options);
     ScanResult<Map.Entry<byte[], byte[]>> page = null;
     do {
       stepListener.accept("scanning " + statesKey);
@@ -72,7 +77,7 @@ record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyO
 
   @Override
   public String getStatesKey() {
-    return formatStatesKey(options);
+    return formatStatesKey(options, versionNames.getFirst());
   }
 
   @Override
@@ -114,29 +119,57 @@ record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyO
    */
   private Map<ByteString, KeyHistory> readHistories(
       Jedis client, KeyStates states, ByteString logTag) throws SinkException {
-    Map<ByteString, Response<byte[]>> visibleVersions = new HashMap<>();
-    byte[] field = getVersionColumn().name().getBytes(UTF_8);
+    Map<ByteString, List<StoredVersion>> storedByKey = new HashMap<>();
     try (Pipeline pipeline = client.pipelined()) {
       for (ByteString key : Sets.difference(states.statesByKey().keySet(), states.stagedKeys())) {
-        visibleVersions.put(key, pipeline.hget(key.toByteArray(), field));
+        storedByKey.put(key, requestVersions(pipeline, key, states));
       }
     }
     KeyOrderRule rule = rules == null ? null : rules.get();
     Map<ByteString, KeyHistory> histories = new HashMap<>();
     for (Map.Entry<ByteString, ByteString> entry : states.statesByKey().entrySet()) {
-      KeyHistory history = decodeState(options, entry.getValue());
-      Response<byte[]> response = visibleVersions.get(entry.getKey());
-      if (response != null) {
-        BigDecimal visibleVersion = response.get() == null ? null : parseVersion(response.get());
-        history =
-            entry.getValue().startsWith(logTag)
-                ? verifyHistory(history, visibleVersion)
-                : adoptHistory(history, visibleVersion);
-      }
+      List<StoredVersion> stored = storedByKey.get(entry.getKey());
+      KeyHistory history =
+          stored == null ? decodeState(options, entry.getValue()) : selectHistory(stored, logTag);
       history.setRule(rule);
       histories.put(entry.getKey(), history);
     }
     return histories;
+  }
+
+  private List<StoredVersion> requestVersions(Pipeline pipeline, ByteString key, KeyStates states) {
+    List<StoredVersion> versions = new ArrayList<>();
+    for (String name : versionNames) {
+      Supplier<ByteString> state = () -> requireNonNull(states.statesByKey().get(key));
+      if (!versions.isEmpty()) {
+        Response<byte[]> former =
+            pipeline.hget(formatStatesKey(options, name).getBytes(UTF_8), key.toByteArray());
+        state = () -> former.get() == null ? ByteString.EMPTY : ByteString.copyFrom(former.get());
+      }
+      versions.add(
+          new StoredVersion(state, pipeline.hget(key.toByteArray(), name.getBytes(UTF_8))));
+    }
+    return versions;
+  }
+
+  /** Takes the name with the highest version in the hash, or else the newest one with a state. */
+  private KeyHistory selectHistory(List<StoredVersion> versions, ByteString logTag)
+      throws SinkException {
+    ByteString state = ByteString.EMPTY;
+    BigDecimal visibleVersion = null;
+    for (StoredVersion stored : versions) {
+      BigDecimal version = stored.field.get() == null ? null : parseVersion(stored.field.get());
+      if (visibleVersion == null
+          ? version != null || state.isEmpty()
+          : version != null && version.compareTo(visibleVersion) > 0) {
+        state = stored.state.get();
+        visibleVersion = version;
+      }
+    }
+    KeyHistory history = decodeState(options, state);
+    return state.startsWith(logTag)
+        ? verifyHistory(history, visibleVersion)
+        : adoptHistory(history, visibleVersion);
   }
 
   private KeyHistory verifyHistory(KeyHistory history, @Nullable BigDecimal visibleVersion)
@@ -194,7 +227,10 @@ record VersionFilter(ValkeyOptions options, LogId logId, @Nullable Supplier<KeyO
       return new KeyHistory(encoded, options.keyOrder(), /* isOtherJob= */ true);
     } catch (SQLException e) {
       throw new SinkException(
-          SinkException.Kind.REJECTED, formatStatesKey(options) + ": " + e.getMessage(), e);
+          SinkException.Kind.REJECTED,
+          "a stored version of a key with the prefix %s: %s"
+              .formatted(options.keySpace().prefix(), e.getMessage()),
+          e);
     }
   }
 

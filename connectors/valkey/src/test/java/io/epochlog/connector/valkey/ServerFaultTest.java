@@ -1,12 +1,5 @@
 package io.epochlog.connector.valkey;
 
-import io.epochlog.core.feature.FeatureLevel;
-import io.epochlog.core.row.Operation;
-import java.util.UUID;
-import java.util.List;
-import io.epochlog.core.id.SinkId;
-import io.epochlog.core.id.Generation;
-import io.epochlog.client.connector.SinkClaim;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
@@ -17,9 +10,14 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.config.LocalPorts;
 import io.epochlog.testing.BlackHoleProxy;
@@ -30,7 +28,9 @@ import io.epochlog.testing.ValkeyServer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -20,6 +20,7 @@ import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,41 @@ class SuccessionTest extends ValkeyFixture {
 
     assertThat(openClient().hget("card:a", "v0")).isEqualTo("9");
     assertThat(openClient().exists("card:b")).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsVersionsAndDeletesWhenAQueryRenamesTheVersionColumn(boolean isEmptied)
+      throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createVersionedOptions());
+    claimVnodes(job.createDriver(0))
+        .addRow(0, "a", 9)
+        .addChange(Operation.DELETE, 0, "b", 9)
+        .commitRows();
+    QueryPlan.Builder plan = QueryPlan.newBuilder().addKey("id");
+    plan.addColumnsBuilder().setName("id").getValueBuilder().setColumnIndex(0);
+    plan.addColumnsBuilder().setName("renamed").getValueBuilder().setColumnIndex(1);
+    job.replaceSink(
+        createUpsertOptions().withOption("version_column", "renamed").withQuery(plan.build()),
+        ReplacementKind.REPLACED);
+    // The driver starts at sequence 0.
+    job.allowReplay();
+    if (isEmptied) {
+      openClient().del("card:a");
+    }
+
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "a", 5).addRow(0, "b", 5).commitRows();
+    driver.addRow(0, "a", 6).addRow(0, "b", 6).commitRows();
+
+    assertThat(List.of("a", "b"))
+        .map(key -> openClient().hget("card:" + key, "renamed"))
+        .isEqualTo(Collections.nCopies(2, isEmptied ? "6" : null));
+    driver.addRow(0, "a", 11).addRow(0, "b", 11).commitRows();
+    driver.addRow(0, "a", 10).addRow(0, "b", 10).commitRows();
+    assertThat(List.of("a", "b"))
+        .map(key -> openClient().hget("card:" + key, "renamed"))
+        .containsOnly("11");
   }
 
   @Test

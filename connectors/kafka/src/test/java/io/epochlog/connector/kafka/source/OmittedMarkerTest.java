@@ -68,13 +68,21 @@ class OmittedMarkerTest {
             Admin admin = Admin.create(Map.of("bootstrap.servers", topic.getServers()))) {
           letters.movePartition(0, 1);
           sendLetter(letters, transactionalId, "first", 0).close(Duration.ZERO);
-          runWithoutLeader(cluster, letters, () -> startProducer(letters, transactionalId).close());
+          sendBackup(letters, groupId);
+          runWithoutLeader(
+              cluster,
+              letters,
+              () -> {
+                startProducer(letters, transactionalId).close();
+                startProducer(letters, groupId + "-backup").close();
+              });
           assertThat(findOpenProducer(admin, letters)).isPresent();
           // Without the repair, the publisher's next marker would commit the aborted letter.
           assertThatThrownBy(job::runMonitor).hasMessageContaining("wait for an open transaction");
           user.grantOperations(ResourceType.CLUSTER, "kafka-cluster", AclOperation.ALTER);
           // Broker 1 may get the permission after the broker that has confirmed it.
           await().atMost(Duration.ofMinutes(1)).pollInSameThread().untilAsserted(job::runMonitor);
+          assertThat(findOpenProducer(admin, letters)).as("the backup's transaction").isEmpty();
 
           topic.sendValues(0, List.of("second", "third", SourceJob.formatRow(2, 2)));
           job.resumeJob().pollRows(1);
@@ -188,6 +196,16 @@ class OmittedMarkerTest {
         .add("epochlog.offset", Long.toString(offset).getBytes(UTF_8));
     publisher.send(letter).get();
     return publisher;
+  }
+
+  /** Acts as a writer of backups, and leaves its transaction open. */
+  private static void sendBackup(KafkaTopic letters, String groupId) throws Exception {
+    KafkaProducer<String, String> writer = startProducer(letters, groupId + "-backup");
+    writer.beginTransaction();
+    ProducerRecord<String, String> backup = letters.createRecord(0, groupId + "/topic/0", null);
+    backup.headers().add("epochlog.backup.key", new byte[0]);
+    writer.send(backup).get();
+    writer.close(Duration.ZERO);
   }
 
   @SuppressWarnings("removal") // The group has no consumer to take its metadata from.

@@ -208,6 +208,12 @@ public final class DeadLetterPublisher {
         throw new IOException(error.get());
       }
     }
+    Set<TopicPartition> hidden = new LetterMarkerRepair(options, letterTopic).abortEndedBackups();
+    if (!hidden.isEmpty()) {
+      throw new IOException(
+          "partitions %s lack the marker of a transaction of backups, which hides later letters; grant the job's user Alter on the cluster, or abort that transaction with kafka-transactions.sh"
+              .formatted(hidden));
+    }
   }
 
   private static void removePublished(List<RangeSet<Long>> pending, Map<Integer, Long> ends) {
