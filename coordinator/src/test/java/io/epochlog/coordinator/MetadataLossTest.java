@@ -1,5 +1,6 @@
 package io.epochlog.coordinator;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -233,18 +234,35 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getSinks(0).getGeneration()).isGreaterThan(100_000);
   }
 
-  /** The lost command stands for a staged cut, whose checkpoint an application may have stored. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void noticesALostCommandAfterTheLogIndexIsOvertaken(boolean isLost) throws IOException {
-    ScriptedCoordinator restored = new ScriptedCoordinator(job -> job);
+  @Test
+  void noticesALostCommandAfterTheLogIndexIsOvertaken() throws IOException {
+    assertThat(overtakeLogIndex(FeatureLevel.V0_5, /* isLost= */ false)).isEmpty();
+    assertThat(overtakeLogIndex(FeatureLevel.V0_5, /* isLost= */ true))
+        .contains("knows of log entry");
+  }
+
+  @Test
+  void noticesALostCommandBeforeTheFinalization() throws IOException {
+    String evidence = overtakeLogIndex(FeatureLevel.V0_4, /* isLost= */ true);
+
+    assertFailsWith("evidence", () -> assertThat(evidence).as("evidence").isNotEmpty());
+  }
+
+  /**
+   * Returns the evidence of a loss after several terms without blob nodes. The command stands for a
+   * staged cut, whose checkpoint an application may have stored.
+   */
+  private static String overtakeLogIndex(FeatureLevel level, boolean isLost) throws IOException {
+    ScriptedCoordinator current = new ScriptedCoordinator(level, sink -> sink);
+    ScriptedCoordinator restored = new ScriptedCoordinator(level, sink -> sink);
+    current.commitBlob(100);
     restored.commitBlob(100);
     Request.Builder update = Request.newBuilder();
     update.getUpdateJobBuilder().setJobName("job").setCheckpointIntervalMs(5000);
-    coordinator.call(update);
-    coordinator.runFor(Duration.ofMillis(200));
-    CheckpointWatermark watermark = coordinator.getBlobReply(holderId).getCheckpointWatermark();
-    ScriptedCoordinator leader = isLost ? restored : coordinator;
+    current.call(update);
+    current.runFor(Duration.ofMillis(200));
+    CheckpointWatermark watermark = current.getBlobReply("blob-0").getCheckpointWatermark();
+    ScriptedCoordinator leader = isLost ? restored : current;
 
     leader.runWithoutHeartbeats(
         NODE_IDS,
@@ -255,13 +273,11 @@ class MetadataLossTest {
             leader.call(update);
           }
         });
-    leader.getHeartbeat(holderId).setCheckpointWatermark(watermark);
+    leader.getHeartbeat("blob-0").setCheckpointWatermark(watermark);
     leader.getLog().startTerm();
     leader.restartFromSnapshot();
     leader.runFor(Duration.ofSeconds(1));
-
-    assertThat(leader.getState().getBlobs().getLossEvidence())
-        .matches(isLost ? ".* knows of log entry .*" : "");
+    return leader.getState().getBlobs().getLossEvidence();
   }
 
   @Test
