@@ -29,4 +29,4 @@ An independent model reviewer read these changes (`ef07d24c..89b5695b`) and ran 
 | `RollingUpgradeIT`, `StoredFormatIT`, `StoredSavepointIT`, `StoredRaftLogTest` | Add release 0.4.0. `OldestRollingUpgradeIT` keeps the upgrade from 0.3.0. | Stricter | None. | |
 | `StatusFormatTest`, `QueryPlannerTest`, `RateMeterTest`, `StagedCutsTest`, `BatchDecoderTest`, `SqlSinkIT`, `SqlSourceIT`, `KafkaSinkModelIT`, the SQL and Valkey contract subclasses, and the fixtures | Signatures, version strings, stripped query text, and the same timeout on a separate thread. | As strict | None. | |
 
-After this review, the deleted test of a rewind at a barrier was restored as `OrderBarrierRewindTest`, and `ReplayModelIT` starts by epoch in place of a time only after a leader kill. `PipelineModelIT` holds the last quarter of each phase's rows until the kills, and writes it while the processes restart. The other changes that are less strict have not been tightened yet.
+After this review, the deleted test of a rewind at a barrier was restored as `OrderBarrierRewindTest`, and `ReplayModelIT` starts by epoch in place of a time only after a leader kill. `PipelineModelIT` holds the last quarter of each phase's rows until the kills, and writes it while the processes restart. Iceberg's `DurabilityTest.keepsTheMetadataFileOfAnUnreachableStandby` fails if the guard of the deletion is removed, and `CoordinatedFailureTest` asserts the poll's flag. The other changes that are less strict have not been tightened yet.
