@@ -6,6 +6,8 @@
 
 **Fix.** Each page counts as [a step of the claim](../kafka/sink-claim-exceeds-timeout.md). The ended writers are fenced first, so one scan for each key space suffices.
 
+**A race.** An independent model tester of that fix saw a slower task's scan find the first rows of a faster task of the same sink, and stop with a replay error. A task that stops now checks again if its sink was recorded meanwhile. Test: `SuccessionTest.takesNoRowOfItsOtherSinkTaskForOneOfADroppedJob`.
+
 **Cost.** Each sink task of the first claim still scans once.
 
 **Test.** `SuccessionTest.scansOnceForAllEndedSinksAndReportsEachPage`

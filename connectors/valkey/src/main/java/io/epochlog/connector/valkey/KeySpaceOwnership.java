@@ -67,7 +67,15 @@ final class KeySpaceOwnership {
     boolean isAcquired = false;
     while (!isAcquired) {
       client.watch(RecordedWriter.RECORDS_KEY);
-      isAcquired = tryAcquireKeySpace(start);
+      boolean wasRecorded = client.hexists(RecordedWriter.RECORDS_KEY, ownField);
+      try {
+        isAcquired = tryAcquireKeySpace(start);
+      } catch (SinkException e) {
+        // A scan may have found the keys of another task of this sink.
+        if (wasRecorded || !client.hexists(RecordedWriter.RECORDS_KEY, ownField)) {
+          throw e;
+        }
+      }
       client.unwatch();
     }
   }

@@ -136,8 +136,10 @@ record SuccessionCheck(
                 writer ->
                     writer.record().getShardIndex() != shardIndex
                         || writer.record().getShardCount() != options.shards().size());
+    // Another task of this sink deletes that record before its first key, if it has found none.
     if (newest.isPresent()
-        && ServerChecks.hasKeys(client, newest.get().getKeySpace(), stepListener)) {
+        && ServerChecks.hasKeys(client, newest.get().getKeySpace(), stepListener)
+        && client.hexists(RecordedWriter.RECORDS_KEY, newest.get().field())) {
       throw OwnershipChecks.createStop(
           claim,
           "url lists %s as shard %d of %d, but it holds shard %d of %d of %s, so keys would be stored in two shards. List the servers of that sink in their order, or move each key to its new shard"

@@ -1,5 +1,7 @@
 package io.epochlog.connector.valkey;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,6 +129,30 @@ class SuccessionTest extends ValkeyFixture {
       job.allowReplay();
     }
     claimVnodes(job.createDriver(0)).addRow(0, "a", 5).addRow(0, "b", 5).commitRows();
+
+    assertThat(openClient().keys("card:*")).containsExactlyInAnyOrder("card:a", "card:b");
+  }
+
+  @Test
+  void takesNoRowOfItsOtherSinkTaskForOneOfADroppedJob() throws Exception {
+    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
+    claimVnodes(dropped.createDriver(0)).addRow(0, "a", 1).commitRows();
+    dropped.dropJob();
+    openClient().del("card:a");
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
+    SinkDriver fast = job.createDriver(0, new VnodeRange(0, 1));
+    SinkDriver slow = job.createDriver(0, new VnodeRange(1, 2));
+    AtomicBoolean hasScanned = new AtomicBoolean();
+    slow.getConnection()
+        .setClaimListener(
+            step -> {
+              if (step.startsWith("scanning") && !hasScanned.getAndSet(true)) {
+                assertThatCode(() -> claimVnodes(fast).addRow(0, "a", 1).commitRows())
+                    .doesNotThrowAnyException();
+              }
+            });
+
+    claimVnodes(slow).addRow(1, "b", 1).commitRows();
 
     assertThat(openClient().keys("card:*")).containsExactlyInAnyOrder("card:a", "card:b");
   }
