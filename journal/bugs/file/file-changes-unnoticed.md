@@ -6,7 +6,9 @@ An edit between the first and the last KiB of the saved lines was recorded as a 
 
 **Fix.** The offset has a digest of all saved bytes, and the modification time at which the file had them. With another time, the reader compares the saved bytes, 8 MiB in each poll, before it goes on. `job update` refuses a finished file with other content of the same size, and `job wait` fails for it. Reading the prefix at every recovery was rejected, because recovery would take time in proportion to the file.
 
-**Cost.** A CRC of each byte read; not measured. A correction, or a move to a worker whose copy has another time, reads the saved lines once more. File offsets have format version 3, which earlier releases refuse. A file that an earlier release began keeps only the old checksum. An edit of the middle that also restores the modification time is not noticed.
+**Cost.** A CRC of each byte read; not measured. A correction, or a move to a worker whose copy has another time, reads the saved lines once more. File offsets have format version 3, which earlier releases refuse. A file that an earlier release began keeps only the old checksum.
+
+**A restored modification time.** An edit of the middle that set the time back was still missed. The offset now also depends on the inode's change time, which no program can set. So a `chmod`, or a move to a worker with its own copy, reads the saved lines again even if the copy has kept the time; that is not measured. Test: `GrowingFileTest.stopsAtAnEditThatRestoresTheModificationTime`.
 
 **A writer that has the file open.** The argument below overlooked that the kernel knows it: Linux refuses a read lease on a file that is open for writing. A last CSV record without a line break now stops its file until the writer closes it. That costs four system calls for such a file, and works only on a local file system, for the file's owner or with `CAP_LEASE`. A file that ends in a line break does not wait, since programs keep complete files open.
 

@@ -193,7 +193,7 @@ final class SplitReader {
             && version.sizeBytes() == offset.fileSizeBytes()
             && FileIdentity.hasSavedInput(file, options, offset.position());
     if (isIntact) {
-      setOffset(offset.withModifiedNanos(requireNonNull(version).getModifiedNanos()));
+      setOffset(offset.withTimeDigest(requireNonNull(version).getTimeDigest()));
     }
     return isIntact;
   }
@@ -231,7 +231,7 @@ final class SplitReader {
       FileVersion version = requireNonNull(lines.getVersion());
       if (lines.verifyPrefix(offset.position(), MAX_VERIFIED_BYTES_PER_POLL)) {
         checkpoints.clearScans();
-        setOffset(offset.withModifiedNanos(version.getModifiedNanos()));
+        setOffset(offset.withTimeDigest(version.getTimeDigest()));
         closeFile();
         openAtOffset();
       } else {
@@ -266,7 +266,7 @@ final class SplitReader {
     setOffset(
         offset
             .withFileSize(sizeBytes)
-            .withModifiedNanos(version == null ? 0 : version.getModifiedNanos()));
+            .withTimeDigest(version == null ? 0 : version.getTimeDigest()));
   }
 
   private Outcome readRecords(
@@ -331,12 +331,7 @@ final class SplitReader {
       Position position = hasRows ? lines.getPosition() : Position.START;
       setOffset(
           new FileOffset(
-              position,
-              finished,
-              offset.fileSizeBytes(),
-              false,
-              savedFlags,
-              offset.modifiedNanos()));
+              position, finished, offset.fileSizeBytes(), false, savedFlags, offset.timeDigest()));
     }
   }
 

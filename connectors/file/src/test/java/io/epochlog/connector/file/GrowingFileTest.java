@@ -195,6 +195,24 @@ final class GrowingFileTest {
   }
 
   @Test
+  void stopsAtAnEditThatRestoresTheModificationTime() throws IOException {
+    Path file = directory.resolve("a.csv");
+    Outcome saved = files.writeFile("a.csv", LONG_TEXT).readRows(Map.of(), 3000);
+    FileTime modifiedAt = Files.getLastModifiedTime(file);
+    Object changedAt = Files.getAttribute(file, "unix:ctime");
+
+    // The file system's clock advances in ticks.
+    while (Files.getAttribute(file, "unix:ctime").equals(changedAt)) {
+      Files.setLastModifiedTime(
+          Files.writeString(file, LONG_TEXT.replace("2,7", "2,8")), modifiedAt);
+    }
+
+    Outcome stopped = files.readRows(saved.offsets(), 9000);
+    assertThat(stopped.rows()).isEmpty();
+    assertThat(stopped.getErrorMessage()).contains("was changed after");
+  }
+
+  @Test
   void verifiesALargeTouchedFileOverSeveralPolls() throws IOException {
     String text = "id,amount\n" + ("1," + " ".repeat(900) + "5\n").repeat(20_000) + "2,7\n";
     Outcome saved = files.writeFile("a.csv", text).readRows(Map.of(), 20_000);
