@@ -10,8 +10,12 @@ That worker then delivered at 150,000 snapshots and exited at 200,000. So the co
 
 That limit is for the sum of a worker's tables, and stops those above an equal share. A count lasts two minutes, because a stopped sink keeps reconnecting.
 
-**Open.** Iceberg's commit builds the whole list in memory, and the sink may not expire what readers need. That heap is outside the lane's limit. Large tables that move to one worker, or one that other writers grow far beyond the stop, can still exhaust it.
+That check came after the load, so large tables that moved to one worker could still end it. A connection now counts the snapshots while it streams the metadata file, and stops before it loads them. That costs one more catalog client and read of the file for each committing connection. It was found by reading, and not shown on a worker.
+
+**Open.** Iceberg's commit builds the whole list in memory, and the sink may not expire what readers need. That heap is outside the lane's limit. A REST catalog's table whose metadata file the worker cannot read is loaded without the count.
+
+**Rejected,** by reasoning: hiding old snapshots from Iceberg, and copying them into each new metadata file. It cannot help a REST catalog or a shared table, and each commit would still write the whole list, which is about 80 MB at the present limit.
 
 **Cost.** A sink stops at 131,072 snapshots with the default heap. Not timed.
 
-**Tests.** The expected failures in `WriterMemoryTest`, of the heap and of the stop; `RestCatalogTest.loadsTheSnapshotsInOneLaneAtATimeAfterANewColumn`; `TableHistoryTest.countsTheSnapshotsOfAllSinksOfAWorker`; `TableHistoryTest.addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire`; `StagedFilesTest.keepsTheSnapshotsWhenAStagingLaneAddsAColumn`.
+**Tests.** `WriterMemoryTest.refusesATableWithTooManySnapshotsBeforeItLoadsThem`; the expected failures in `WriterMemoryTest`, of the heap and of the stop; `RestCatalogTest.loadsTheSnapshotsInOneLaneAtATimeAfterANewColumn`; `TableHistoryTest.countsTheSnapshotsOfAllSinksOfAWorker`; `TableHistoryTest.addsNoSnapshotBeyondWhatTheHeapHoldsUntilSomeExpire`; `StagedFilesTest.keepsTheSnapshotsWhenAStagingLaneAddsAColumn`.

@@ -253,6 +253,7 @@ final class IcebergConnection implements CoordinatedConnection {
       Lock lock = CHANGE_LOCKS.get(claim.sinkId());
       lock.lockInterruptibly();
       try {
+        TableClient.checkSnapshotCount(options, schema, keys, SnapshotLimit.PROCESS);
         commitClient.prepareTable();
       } finally {
         lock.unlock();
@@ -290,6 +291,7 @@ final class IcebergConnection implements CoordinatedConnection {
     }
     try (TableClient client = new TableClient(options, schema, keys, /* omitsSnapshots= */ false)) {
       if (isFirst) {
+        TableClient.checkSnapshotCount(options, schema, keys, SnapshotLimit.PROCESS);
         client.prepareTable();
       }
     } finally {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -84,6 +85,26 @@ public final class SnapshotFilterFileIo implements FileIO {
       throw new UncheckedIOException("cannot read " + file.location(), failure);
     }
     return new InMemoryInputFile(file.location(), bytes.toByteArray());
+  }
+
+  /** Returns the number of snapshots in a metadata file, and holds none of them. */
+  static int countSnapshots(InputFile file) throws IOException {
+    boolean isCompressed = Codec.fromFileName(file.location()) == Codec.GZIP;
+    int snapshotCount = 0;
+    try (InputStream input = file.newStream();
+        JsonParser parser =
+            JsonUtil.factory().createParser(isCompressed ? new GZIPInputStream(input) : input)) {
+      parser.nextToken();
+      for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+        if (parser.nextToken() == JsonToken.START_ARRAY && name.equals("snapshots")) {
+          for (; parser.nextToken() == JsonToken.START_OBJECT; snapshotCount++) {
+            parser.skipChildren();
+          }
+        }
+        parser.skipChildren();
+      }
+    }
+    return snapshotCount;
   }
 
   @Override

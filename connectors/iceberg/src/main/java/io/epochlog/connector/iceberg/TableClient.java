@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
@@ -72,6 +73,39 @@ final class TableClient implements AutoCloseable {
       table.refresh();
     }
     return TableSchemas.findFieldIds(table, schema, keys);
+  }
+
+  /**
+   * Throws if this worker's heap may not hold the table's snapshots. It loads none of them, and
+   * passes a table that is missing or whose metadata file it cannot read.
+   */
+  static void checkSnapshotCount(
+      IcebergOptions options, Schema schema, PropertyKeys keys, SnapshotLimit limit)
+      throws SinkException {
+    int snapshotCount;
+    try (TableClient client = new TableClient(options, schema, keys, /* omitsSnapshots= */ true)) {
+      Table table;
+      try {
+        table = client.getCatalog().loadTable(options.table());
+      } catch (NoSuchTableException | NoSuchNamespaceException missing) {
+        return;
+      }
+      try {
+        String location =
+            ((HasTableOperations) table).operations().current().metadataFileLocation();
+        snapshotCount =
+            SnapshotFilterFileIo.countSnapshots(
+                SnapshotFilterFileIo.unwrapFileIo(table.io()).newInputFile(location));
+      } catch (IOException | RuntimeException failure) {
+        // A REST catalog may deny access to its metadata files.
+        LOG.debug("cannot count the snapshots: {}", failure.getClass().getName());
+        return;
+      }
+    }
+    Optional<String> excess = limit.recordCount(keys, snapshotCount);
+    if (excess.isPresent()) {
+      throw new IllegalArgumentException(excess.get());
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.epochlog.connector.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.TableProgress;
@@ -9,6 +10,7 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
@@ -142,6 +144,32 @@ class WriterMemoryTest {
                   new TableProgress(new Epoch(9), 2),
                   List.of(),
                   fixture.createWriterCheck()));
+    }
+  }
+
+  /** Tables of several workers can move to one, whose heap does not hold them all. */
+  @Test
+  void refusesATableWithTooManySnapshotsBeforeItLoadsThem() throws Exception {
+    try (TableFixture fixture = new TableFixture(directory)) {
+      addSnapshots(fixture, 128);
+      IcebergOptions options = IcebergOptions.parse(fixture.getOptions());
+      PropertyKeys keys = new PropertyKeys(fixture.getSinkId());
+      // A full load would fail at these snapshots.
+      Path file =
+          Path.of(
+              ((HasTableOperations) fixture.loadTable())
+                  .operations()
+                  .current()
+                  .metadataFileLocation());
+      Files.writeString(file, Files.readString(file).replace("\"snapshot-id\"", "\"unknown\""));
+
+      TableClient.checkSnapshotCount(
+          options, TableFixture.SCHEMA, keys, new SnapshotLimit(2 << 20));
+      assertThatThrownBy(
+              () ->
+                  TableClient.checkSnapshotCount(
+                      options, TableFixture.SCHEMA, keys, new SnapshotLimit(1 << 20)))
+          .hasMessageContaining("it has 128 snapshots, and this worker's heap allows 128");
     }
   }
 
