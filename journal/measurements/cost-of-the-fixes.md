@@ -21,6 +21,23 @@ bin/epochlog bench --duration 15s --json --input kafka_json
 
 The median CPU time of the Kafka load is 3.5% higher, which three runs do not resolve.
 
+## With an outage, at `96990b2d`
+
+That commit adds the division of credit by demand, and further fields in polls, reports and heartbeats. The same kind of machine ran this command three times for each commit, alternately.
+
+```sh
+bin/epochlog bench --duration 15s --outage 15s --json --actors 400 --rate 2000000
+```
+
+| Figure | 0.4.0 | `96990b2d` |
+|---|---|---|
+| Longest save delay, ms | **5,782**, 2,948, 3,504 | 3,675, **4,672**, 3,217 |
+| Product's CPU, ns for each row | none, 1,767, 1,828 | 1,640, none, 1,715 |
+| Longest checkpoint, ms | none, 675, 620 | 913, none, 732 |
+| Catch-up, s | none, 4.2, 9.2 | 17.8, none, 10.9 |
+
+One run of each commit missed the gate of 4 s, and so has no figures. In all other runs the checkpoints rose from 20 ms to about 400 ms after the first phase, as they do when this machine's disk slows down under sustained writes; the disk itself was not measured. The CPU time has not risen. Both catch-ups of `96990b2d` were slower than both of 0.4.0, which two such runs can neither confirm nor exclude.
+
 ## Not measured
 
-Saturation, catch-up, failover, the Kafka and Valkey sinks, versioned upserts, Flink, consumers, and the fixes after `13b88fd1`.
+Saturation, the Kafka and Valkey sinks, versioned upserts, Flink, consumers, and the fixes after `96990b2d`.
