@@ -228,6 +228,15 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
     assertRows(2, 0);
   }
 
+  /** A job whose task manager is lost sends the same requests, and may need that checkpoint. */
+  @Test
+  void runWithoutStateFollowsOneThatWasKilledWithACheckpointInItsMemory() {
+    prepareAndClose(FIRST_RUN, fetchStart(FIRST_RUN), 5);
+
+    ExpectedFailure.assertFailsWith(
+        "may be stored and is not committed", () -> verifyRestore(fetchStart(SECOND_RUN)));
+  }
+
   @Test
   void storedSuccessorCanBeGivenUp() {
     ExternalCheckpoint restored = markStored(commitAndPrepareSuccessor(), SECOND_RUN);

@@ -6,10 +6,13 @@ import io.epochlog.client.embedded.CheckpointSession;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.SinkRequirements;
 import io.epochlog.client.embedded.StagedCut;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.rpc.proto.KeyMapping;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
@@ -20,10 +23,12 @@ import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.common.typeutils.base.array.BytePrimitiveArraySerializer;
 import org.apache.flink.configuration.CheckpointingOptions;
+import org.apache.flink.configuration.ExternalizedCheckpointRetention;
 import org.apache.flink.runtime.checkpoint.CheckpointException;
 import org.apache.flink.runtime.checkpoint.CheckpointFailureReason;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.SavepointType;
+import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.OperatorStateHandle;
@@ -39,6 +44,8 @@ import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.api.operators.util.SimpleVersionedListState;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Joins the writers' cuts into one {@link Checkpoint} for each barrier. Its state is the last one,
@@ -52,6 +59,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     implements OneInputStreamOperator<
         CommittableMessage<WriterCut>, CommittableMessage<Checkpoint>> {
   private static final long serialVersionUID = 1L;
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointAssembler.class);
 
   private final LogAddress address;
   private final long graphToken;
@@ -76,6 +84,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
 
   /** The Flink checkpoints that are not known to be aborted or subsumed. */
   private transient NavigableMap<Long, CheckpointLocation> locationsByCheckpointId;
+
+  /** The last prepared checkpoint, if only the job manager's memory can hold it. */
+  private transient @Nullable Checkpoint checkpointWithoutLocation;
 
   CheckpointAssembler(LogAddress address, long graphToken, Set<SinkFlag> flags) {
     this.graphToken = graphToken;
@@ -124,6 +135,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   public void close() throws Exception {
     try (LogLease unused = lease) {
       super.close();
+      releaseCheckpointWithoutLocation();
     }
   }
 
@@ -184,10 +196,12 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     } else if (lastCheckpoint.getEpoch() > startEpoch) {
       CheckpointLocation.Builder location =
           CheckpointLocation.newBuilder().setEpoch(lastCheckpoint.getEpoch());
-      MetadataFiles.findLocation(
-              getContainingTask().getEnvironment(), checkpointId, options, streams)
-          .ifPresent(
-              name -> locationsByCheckpointId.put(checkpointId, location.setName(name).build()));
+      Optional<String> locationName =
+          MetadataFiles.findLocation(
+              getContainingTask().getEnvironment(), checkpointId, options, streams);
+      locationName.ifPresent(
+          name -> locationsByCheckpointId.put(checkpointId, location.setName(name).build()));
+      checkpointWithoutLocation = locationName.isEmpty() ? lastCheckpoint : null;
       if (!absentLocations.isEmpty()) {
         checkLocations(absentLocations);
       }
@@ -208,6 +222,30 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   public void notifyCheckpointAborted(long checkpointId) throws Exception {
     super.notifyCheckpointAborted(checkpointId);
     locationsByCheckpointId.remove(checkpointId);
+  }
+
+  /** Lets the next submission replace a checkpoint that ends with this job. */
+  private void releaseCheckpointWithoutLocation() throws InterruptedException {
+    Checkpoint prepared = checkpointWithoutLocation;
+    Environment task = getContainingTask().getEnvironment();
+    // A program can set a storage that retains checkpoints at a path that no task knows.
+    if (prepared == null
+        || task.getJobConfiguration().get(CheckpointingOptions.EXTERNALIZED_CHECKPOINT_RETENTION)
+            != ExternalizedCheckpointRetention.NO_EXTERNALIZED_CHECKPOINTS
+        || !JobTermination.isJobEnding(task)) {
+      return;
+    }
+    List<CheckpointLocation> locations = new ArrayList<>(locationsByCheckpointId.values());
+    locations.add(
+        CheckpointLocation.newBuilder()
+            .setEpoch(prepared.getEpoch())
+            .setName(MetadataFiles.ENDED_JOB_LOCATION)
+            .build());
+    try {
+      session.prepareCheckpoint(prepared, locations);
+    } catch (RpcException failure) {
+      LOG.warn("The next submission may need withDiscardPendingCheckpoint()", failure);
+    }
   }
 
   private boolean isCheckpointingEnabled() {

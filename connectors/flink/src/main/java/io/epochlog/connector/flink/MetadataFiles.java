@@ -28,6 +28,9 @@ final class MetadataFiles {
   private static final Pattern CHECKPOINT_LOCATION =
       Pattern.compile(".*/" + CHECKPOINT_DIR_PREFIX + "\\d+/" + METADATA_FILE_NAME);
 
+  /** Replaces the location of a checkpoint that only the job manager of an ended job had. */
+  static final String ENDED_JOB_LOCATION = "the memory of a Flink job that has ended";
+
   private MetadataFiles() {}
 
   /**
@@ -57,11 +60,11 @@ final class MetadataFiles {
 
   /**
    * Returns true only if {@code location} is such a URI of a checkpoint, and the file system that
-   * the job manager used has no such file. A savepoint never counts, because its owner may move it.
+   * the job manager used has no such file, or if it is {@link #ENDED_JOB_LOCATION}. A savepoint never counts, because its owner may move it.
    */
   static boolean isAbsent(String location) {
     if (!CHECKPOINT_LOCATION.matcher(location).matches()) {
-      return false;
+      return location.equals(ENDED_JOB_LOCATION);
     }
     try {
       Path file = new Path(location);

@@ -1,14 +1,12 @@
 package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.rpc.proto.CheckpointLocation;
-import io.epochlog.testing.ExpectedFailure;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.streaming.api.datastream.DataStream;
@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(300)
 class PredecessorRestoreIT extends CountingJobFixture {
   private static final String REFUSAL = "may be stored and is not committed";
+  private static final Semaphore SNAPSHOT_FAILURES = new Semaphore(0);
 
   @Test
   @Tag("oldest-flink")
@@ -106,20 +107,32 @@ class PredecessorRestoreIT extends CountingJobFixture {
   }
 
   @Test
+  @Tag("oldest-flink")
   void jobWithoutACheckpointDirectoryStartsAgainAfterItsCancellation() throws Exception {
-    cancelDuringFirstCheckpoint();
+    endTasksDuringFirstCheckpoint(PredecessorRestoreIT::cancelJob);
 
-    ExpectedFailure.assertFailsWith(
-        REFUSAL,
-        () ->
-            assertThatCode(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
-                .doesNotThrowAnyException());
+    startJob(100, 100_000, createSink()).getJobExecutionResult().get();
+
+    fixture.assertExactOutput(jobName, 100);
+  }
+
+  /** Only the job manager's memory could hold that checkpoint, so its restart may need it. */
+  @Test
+  @Tag("oldest-flink")
+  void jobWithoutACheckpointDirectoryKeepsItsCheckpointDuringARestart() throws Exception {
+    configuration.setString("restart-strategy.fixed-delay.delay", "1000h");
+    JobClient job = endTasksDuringFirstCheckpoint(running -> SNAPSHOT_FAILURES.release());
+
+    assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
+        .hasStackTraceContaining(REFUSAL);
+
+    cancelJob(job);
   }
 
   /** Returns where the job would have stored its first checkpoint. */
   private Path cancelAfterFirstPrepare() throws Exception {
     fixture.retainCheckpoints(configuration, jobName);
-    cancelStalledJob(() -> !listPendingLocations().isEmpty());
+    endStalledTasks(() -> !listPendingLocations().isEmpty(), PredecessorRestoreIT::cancelJob);
     return Path.of(URI.create(listPendingLocations().get(0).getName()));
   }
 
@@ -133,18 +146,33 @@ class PredecessorRestoreIT extends CountingJobFixture {
    * A checkpoint without a location shows only once its job has ended, so this repeats the job
    * until it has prepared one.
    */
-  private void cancelDuringFirstCheckpoint() throws Exception {
+  private JobClient endTasksDuringFirstCheckpoint(Consumer<JobClient> endTasks) throws Exception {
     try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
-      Throwable refusal = null;
-      for (int attempt = 0; attempt < 10 && refusal == null; attempt++) {
-        cancelStalledJob(() -> fixture.getJob(jobName).getState().equals("running"));
-        refusal = catchThrowable(() -> log.verifyCheckpoint(log.getInitialCheckpoint()));
+      for (int attempt = 1; ; attempt++) {
+        JobClient job =
+            endStalledTasks(() -> fixture.getJob(jobName).getState().equals("running"), endTasks);
+        Throwable refusal = catchThrowable(() -> log.verifyCheckpoint(log.getInitialCheckpoint()));
+        if (refusal != null || attempt == 10) {
+          assertThat(refusal).hasMessageContaining(REFUSAL);
+          return job;
+        }
+        cancelJob(job);
       }
-      assertThat(refusal).hasMessageContaining(REFUSAL);
     }
   }
 
-  private void cancelStalledJob(Callable<Boolean> hasStarted) throws Exception {
+  /** Returns once all tasks have closed. */
+  private static void cancelJob(JobClient job) {
+    CompletableFuture<?> result = job.getJobExecutionResult();
+    if (!result.isDone()) {
+      job.cancel().join();
+    }
+    assertThat(catchThrowable(result::join)).isNotNull();
+  }
+
+  private JobClient endStalledTasks(Callable<Boolean> hasStarted, Consumer<JobClient> endTasks)
+      throws Exception {
+    SNAPSHOT_FAILURES.drainPermits();
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     DataStream<long[]> events = CountingJob.countEvents(environment, 20_000, 100);
@@ -155,8 +183,9 @@ class PredecessorRestoreIT extends CountingJobFixture {
     assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
         .rootCause()
         .hasMessageContaining("already being written");
-    job.cancel().get();
+    endTasks.accept(job);
     fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
+    return job;
   }
 
   /** With the checkpoint storage of the job manager, no task learns the path of a savepoint. */
@@ -209,7 +238,8 @@ class PredecessorRestoreIT extends CountingJobFixture {
 
     @Override
     public void prepareSnapshotPreBarrier(long checkpointId) throws InterruptedException {
-      Thread.sleep(Long.MAX_VALUE);
+      SNAPSHOT_FAILURES.acquire();
+      throw new IllegalStateException("injected fault");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.flink.source;
 
+import io.epochlog.connector.flink.PrivateFields;
 import java.lang.reflect.Method;
 import java.util.List;
 import org.apache.flink.api.connector.source.SplitEnumeratorContext;

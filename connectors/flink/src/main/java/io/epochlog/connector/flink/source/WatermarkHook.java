@@ -1,5 +1,6 @@
 package io.epochlog.connector.flink.source;
 
+import io.epochlog.connector.flink.PrivateFields;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import org.apache.flink.api.common.eventtime.WatermarkAlignmentParams;

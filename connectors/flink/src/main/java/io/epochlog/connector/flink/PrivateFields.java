@@ -1,17 +1,20 @@
-package io.epochlog.connector.flink.source;
+package io.epochlog.connector.flink;
 
 import java.lang.reflect.Field;
 
-/** Accesses fields of Flink's classes. Flink 1.20 to 2.3 have all that this package names. */
-final class PrivateFields {
+/**
+ * Accesses fields of Flink's classes. Flink 1.20 to 2.3 have all that this module names. It is
+ * public for the source's package, and not for applications.
+ */
+public final class PrivateFields {
   private PrivateFields() {}
 
   /** Returns a field that the class of {@code owner} or a superclass declares. */
-  static Object readField(Object owner, String name) throws ReflectiveOperationException {
+  public static Object readField(Object owner, String name) throws ReflectiveOperationException {
     return findField(owner, name).get(owner);
   }
 
-  static void writeField(Object owner, String name, Object value)
+  public static void writeField(Object owner, String name, Object value)
       throws ReflectiveOperationException {
     findField(owner, name).set(owner, value);
   }

@@ -1,0 +1,17 @@
+# A job without a checkpoint directory was refused after its cancellation
+
+**Found by** a fault load of release 0.4.0, which cancelled a job during its first checkpoint.
+
+**Symptom.** The next submission failed with "may be stored and is not committed", until it used `withDiscardPendingCheckpoint()`.
+
+**Cause.** Such a checkpoint has no file whose absence the next job could check. The log could not tell an ended job from one that restarts from its job manager's memory, because Flink cancels the tasks in both cases.
+
+**Fix.** While it closes, `CheckpointAssembler` asks the job manager for the job's status. If that is `CANCELLING` or `FAILING`, it prepares the checkpoint again with a location that counts as absent. So no Raft command changes. A checkpoint that Flink had completed and the sink had not committed is given up with the job, like one whose directory Flink deletes at a cancellation.
+
+**Rejected.** Withdrawing the checkpoint at Flink's abort notice, which races with the cancellation of the task. A coordinator on the job manager, which has no credentials for the log.
+
+**Open.** A task that is killed, or that closes before the job ends, records nothing. The log then has the requests of a job that will restart. A job manager with high availability that fails during the cancellation can still recover the job; if another has entered, that one fails at its restore.
+
+**Cost.** Two requests when such a job ends. While no coordinator answers, they delay a cancellation by up to 60 s.
+
+**Test.** `PredecessorRestoreIT.jobWithoutACheckpointDirectoryStartsAgainAfterItsCancellation`, formerly an expected failure, and `jobWithoutACheckpointDirectoryKeepsItsCheckpointDuringARestart`. The expected failure is `CheckpointOwnershipTest.runWithoutStateFollowsOneThatWasKilledWithACheckpointInItsMemory`.
