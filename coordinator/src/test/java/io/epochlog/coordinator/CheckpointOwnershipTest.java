@@ -237,6 +237,19 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
         "may be stored and is not committed", () -> verifyRestore(fetchStart(SECOND_RUN)));
   }
 
+  /** An engine stores a checkpoint only once its cuts are staged. */
+  @Test
+  void checkpointOfAWriterThatClosedBeforeItsFirstCutBlocksNoOtherRun() {
+    ScriptedAttempt writer = openWriter(FIRST_RUN);
+    StagedCutMessage unstaged = writer.getLastSegment().toBuilder().setSegmentNumber(1).build();
+    prepareCheckpoint(createNext(fetchStart(FIRST_RUN), unstaged));
+    writer.closeWriter();
+
+    commitWholeOutput(SECOND_RUN, 4);
+
+    assertRows(4, 0);
+  }
+
   @Test
   void storedSuccessorCanBeGivenUp() {
     ExternalCheckpoint restored = markStored(commitAndPrepareSuccessor(), SECOND_RUN);

@@ -174,6 +174,15 @@ public final class CheckpointChains {
             .build());
   }
 
+  /**
+   * {@code attempt} has ended without a staged cut, so no checkpoint that names it is stored. That
+   * of an embedded application stays, because it also guards the candidates that it has replaced.
+   */
+  void discardUnstaged(Attempt attempt) {
+    prepared.removeIf(
+        entry -> entry.getRunId() != 0 && entry.getAttemptsList().contains(attempt.getNumber()));
+  }
+
   void discardOtherChain(ExternalCheckpoint checkpoint) {
     prepared.removeIf(entry -> entry.getChainId() != checkpoint.getChainId());
   }

@@ -250,6 +250,9 @@ public final class ExternalLog {
       blobs.closeBlobs(log, attempt.getNumber());
       if (attempt.getLastStagedCut() == 0) {
         attempts.removeAttempt(attempt);
+        if (tracksCandidates) {
+          chains.discardUnstaged(attempt);
+        }
       }
     }
   }
