@@ -60,7 +60,8 @@ final class MetadataFiles {
 
   /**
    * Returns true only if {@code location} is such a URI of a checkpoint, and the file system that
-   * the job manager used has no such file, or if it is {@link #ENDED_JOB_LOCATION}. A savepoint never counts, because its owner may move it.
+   * the job manager used has no such file, or if it is {@link #ENDED_JOB_LOCATION}. A savepoint
+   * never counts, because its owner may move it.
    */
   static boolean isAbsent(String location) {
     if (!CHECKPOINT_LOCATION.matcher(location).matches()) {
