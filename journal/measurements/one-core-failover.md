@@ -45,8 +45,20 @@ runs of 500 jobs with default options and no profiler. With the backlog, one sta
   three runs that reached it, so a first kill hit a leader that was 13 s old. The benchmark now measures the heap last.
   The earlier figures with a 13-hour backlog may include that effect.
 
+## A warm-up with many jobs
+
+In a profile of a takeover with 500 jobs, 40% of the loop's samples were in interpreted code, and the compilers took over a third of the core. From 64 jobs on, a follower now also runs 64 private jobs through two adoptions.
+
+These runs had four real workers and blob nodes, and 256 vnodes for each job. Each coordinator had its own core, on a machine whose other cores were overloaded. Each cell is one cluster with three leader kills.
+
+| Longest checkpoint, ms | Without | With |
+|---|---|---|
+| Consumer sinks | 2,025; 2,499; 2,773 | 2,089; 2,081; 2,016 |
+| A PostgreSQL digest sink for each job | 21,153; 4,101; 3,426 | 5,546; 6,339; 2,792 |
+
+The second row still misses 3 s, and shows no gain from the warm-up. Its leader uses two thirds of its core without a fault. The 21 s came from a [false exclusion](../bugs/health/busy-leader-excludes-workers.md), which was fixed between the two runs.
+
 ## Not tried
 
-An index of assignments by worker; packed inventories; a warm-up with many jobs and an adoption, which
-`LeaderWarmUp` lacks; one poll for all writers of a worker. At 0.9 cores without a fault, the steady cost of 9,000 requests
+An index of assignments by worker; packed inventories; one poll for all writers of a worker. At 0.9 cores without a fault, the steady cost of 9,000 requests
 a second probably has to fall first.

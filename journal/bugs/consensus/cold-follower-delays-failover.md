@@ -12,6 +12,8 @@
 - A follower whose server loop is delayed sends reports without waiting for the active time.
 - `StopGuard` does not count a member in its warm-up, so a planned stop waits for it.
 
+In 14 such kills after the fix, the longest checkpoint took 697 ms. The changes were not measured separately.
+
 **Not built.** Handshakes on another thread. Certificate checks were about a quarter of the loop's samples in a profile of a restart with 24 nodes.
 
 **Cost.** A rolling restart that ignores `/readyz` waits a few seconds for each coordinator.

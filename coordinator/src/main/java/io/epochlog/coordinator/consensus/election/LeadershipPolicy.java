@@ -303,13 +303,16 @@ final class LeadershipPolicy {
         .findFirst();
   }
 
-  /** A leader that hears no worker is not merely late, so a first probe is evidence enough. */
+  /** If a leader with a punctual loop hears no worker, a first probe is evidence enough. */
   private static int countLostNodes(NodeRole role, MemberReport leader, MemberReport follower) {
+    if (leader.getLoopDelayed()) {
+      return 0;
+    }
     int probingCount = role.getCount(follower.getProbingNodes());
     if (role == NodeRole.WORKER && leader.getWorkersSilent() && probingCount > 1) {
       return probingCount;
     }
-    return leader.getLoopDelayed() ? 0 : role.getCount(follower.getSearchingNodes());
+    return role.getCount(follower.getSearchingNodes());
   }
 
   private static boolean acceptsLog(MemberReport voter, MemberReport candidate) {

@@ -67,6 +67,20 @@ class LeadershipPolicyTest {
   }
 
   @Test
+  void movesOnTheFirstProbesOfWorkersOnlyIfTheLeadersLoopIsPunctual() {
+    MemberReport.Builder leader =
+        createMember("c0", 0).setReachedNodes(createCounts(4, 4)).setWorkersSilent(true);
+    MemberReport follower = createMember("c1", 0).setReachedNodes(createCounts(4, 4)).build();
+    List<MemberReport> survey = List.of(leader.build(), follower);
+    List<MemberReport> followers =
+        List.of(follower.toBuilder().setProbingNodes(createCounts(4, 0)).build());
+
+    assertThat(LeadershipPolicy.checkLostRole(leader.build(), followers, survey, createCounts(4, 4))).isPresent();
+    leader.setLoopDelayed(true);
+    assertThat(LeadershipPolicy.checkLostRole(leader.build(), followers, survey, createCounts(4, 4))).isEmpty();
+  }
+
+  @Test
   void attributesDelayThatFollowsLeadershipToLoad() {
     assertThat(checkDelays(200, createMember("c0", 250).build(), createMember("c1", 2))).isEmpty();
     assertThat(checkDelays(200, createMember("c0", 650).build(), createMember("c1", 2)))
