@@ -17,6 +17,7 @@ final class IngestCapacity {
   }
 
   private static final double SMOOTHING_SECONDS = 5;
+  private static final double PEAK_HALF_LIFE_SECONDS = 60;
   private static final double MIN_RELATIVE_RATE = 0.9;
   private static final double MIN_CATCH_UP_RATE = 1.1;
   private static final double MAX_FALLING_BEHIND_SECONDS = 3;
@@ -25,6 +26,10 @@ final class IngestCapacity {
   private static final double MAX_SATURATED_SECONDS = 30;
 
   private double usualBytesPerSecond;
+
+  /** The recent maximum of the usual rate, which one stalled checkpoint can halve. */
+  private double peakBytesPerSecond;
+
   private double recentBytesPerSecond;
   private double saturatedSeconds;
   private double fallingBehindSeconds;
@@ -37,6 +42,8 @@ final class IngestCapacity {
     recentBytesPerSecond += (bytesPerSecond - recentBytesPerSecond) * smoothingFactor;
     if (2 * samples.stream().filter(WriterSample::saturated).count() <= samples.size()) {
       usualBytesPerSecond += (bytesPerSecond - usualBytesPerSecond) * smoothingFactor;
+      double decay = StrictMath.pow(0.5, seconds / PEAK_HALF_LIFE_SECONDS);
+      peakBytesPerSecond = Math.max(usualBytesPerSecond, decay * peakBytesPerSecond);
       saturatedSeconds = 0;
       fallingBehindSeconds = 0;
       return State.SUFFICIENT;
@@ -51,7 +58,7 @@ final class IngestCapacity {
             && saturatedSeconds < MAX_SATURATED_SECONDS)) {
       return State.SUFFICIENT;
     }
-    return recentBytesPerSecond < MIN_CATCH_UP_RATE * usualBytesPerSecond
+    return recentBytesPerSecond < MIN_CATCH_UP_RATE * peakBytesPerSecond
         ? State.FALLING_BEHIND
         : State.CATCHING_UP;
   }

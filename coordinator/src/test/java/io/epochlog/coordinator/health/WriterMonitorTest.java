@@ -331,6 +331,15 @@ class WriterMonitorTest {
     assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
   }
 
+  @Test
+  void doesNotMistakeALogThatLosesRateAfterStalledCheckpointsForACatchUp() {
+    failSuspectTwice();
+    fixture.runCheckpoints(3, id -> new WriterSample(id, 20_000_000, 1, false));
+    runSaturatedCheckpoints(35, 0.9);
+
+    assertThat(fixture.health.isHealthy(SUSPECT)).isTrue();
+  }
+
   private void failSuspectTwice() {
     fixture.health.recordFailedWorker(SUSPECT, "late");
     fixture.measureProbationSeconds(SUSPECT);
