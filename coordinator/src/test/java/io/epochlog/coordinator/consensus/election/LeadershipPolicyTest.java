@@ -75,9 +75,13 @@ class LeadershipPolicyTest {
     List<MemberReport> followers =
         List.of(follower.toBuilder().setProbingNodes(createCounts(4, 0)).build());
 
-    assertThat(LeadershipPolicy.checkLostRole(leader.build(), followers, survey, createCounts(4, 4))).isPresent();
+    assertThat(
+            LeadershipPolicy.checkLostRole(leader.build(), followers, survey, createCounts(4, 4)))
+        .isPresent();
     leader.setLoopDelayed(true);
-    assertThat(LeadershipPolicy.checkLostRole(leader.build(), followers, survey, createCounts(4, 4))).isEmpty();
+    assertThat(
+            LeadershipPolicy.checkLostRole(leader.build(), followers, survey, createCounts(4, 4)))
+        .isEmpty();
   }
 
   @Test
