@@ -17,7 +17,7 @@
 
 These were rejected by reasoning, and not built.
 
-**Below feature level 0.4** the time cannot be replicated. The leader withholds confirmations for up to 60 s instead. That protects the default retention, unless the leader changes in that minute.
+**Below feature level 0.4** the time cannot be replicated. The leader withholds confirmations for up to 60 s instead. At first that ended with its term, so a change of leader in that minute released the rows early. Nothing replicated shows a suspension, so each new leader at that level now starts with one. That keeps rows, and delays a sink's removal, for up to 60 s more after each change of leader.
 
 **Not detectable.** If a restore is undone before any read of the store, and nobody runs `sink rewind`, every observation equals that of a healthy store.
 

@@ -44,6 +44,17 @@ class RetentionRestartTest {
   }
 
   @Test
+  void keepsTheRestartThroughAChangeOfLeaderAtLevel03() throws IOException {
+    coordinator = createCoordinator(FeatureLevel.V0_3);
+    claimVnodes(/* holdsRow= */ false);
+    claimVnodes(/* holdsRow= */ true);
+
+    coordinator.restartFromSnapshot();
+
+    assertRowIsRetainedForAMinute();
+  }
+
+  @Test
   void restartsAfterARequestedRewindThatNoContradictionPrecedes() {
     rewindSink(1);
 

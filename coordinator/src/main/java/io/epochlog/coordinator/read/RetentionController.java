@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.read;
 
+import io.epochlog.core.feature.FeatureLevel;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.coordinator.proto.AdvanceRetention;
@@ -65,6 +66,10 @@ final class RetentionController {
     lastStepActiveNanos = term.getActiveNanos();
     if (!sink.getSpec().getConsumer() && sink.getRetention().hasUnconfirmedRows()) {
       uncheckedVnodes.set(0, log.getAllVnodes().end());
+    }
+    if (!term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
+        && sink.getRetention().getRetainedRowCount() > 0) {
+      suspendConfirmations();
     }
   }
 
@@ -135,7 +140,7 @@ final class RetentionController {
 
   /**
    * Replicates no confirmation for the guaranteed retention. This replaces the restart of the
-   * retention below feature level 0.4, which cannot replicate it, and ends with the leader's term.
+   * retention below feature level 0.4, which cannot replicate it. A new leader cannot tell whether its predecessor had suspended them, so it starts with a suspension.
    */
   void suspendConfirmations() {
     suspensionEndMillis =
