@@ -162,6 +162,23 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getLastError()).contains("holds blob 999", "force-join");
   }
 
+  /** A claim of that generation would fence the sink tasks of the restored, current metadata. */
+  @Test
+  void startsNoSinkGenerationWhileThreeUncheckedNodesMayKnowOfALoss() {
+    List<String> silentIds = List.of("blob-1", "blob-2", "blob-3");
+    BlobHeartbeatRequest returning = coordinator.getHeartbeat("blob-1").build();
+    silentIds.forEach(coordinator::stopNode);
+    coordinator.restartLeadership();
+    coordinator.stopNode("worker-0");
+    coordinator.runFor(Duration.ofSeconds(15));
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
+
+    coordinator.addBlobNode("blob-1").clear().mergeFrom(returning);
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isGreaterThan(1);
+  }
+
   @Test
   void runsNoSinkTaskUntilTheLossIsAccepted() {
     coordinator.getHeartbeat(holderId).setHighestBlobId(999);

@@ -119,6 +119,14 @@ public final class BlobService {
     return guard.isVerified();
   }
 
+  /**
+   * Returns whether a sink may get a new generation. One of rolled-back metadata would fence the
+   * sink's target against the current metadata.
+   */
+  public boolean canStartSinkTasks() {
+    return guard.canStartSinkTasks();
+  }
+
   /** Like {@link #isMetadataVerified}, for as many nodes as a blob has replicas. */
   public boolean canSaveCheckpoints() {
     return guard.canSaveCheckpoints();

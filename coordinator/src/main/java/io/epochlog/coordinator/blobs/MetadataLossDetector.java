@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.CheckpointHistory;
@@ -134,6 +135,17 @@ final class MetadataLossDetector {
     return !hasLoss()
         && checkedNodeIds.size()
             >= Math.min(BlobTable.REPLICA_COUNT, term.getState().getBlobNodes().size());
+  }
+
+  /**
+   * Like {@link #canSaveCheckpoints}, but it suffices that the unchecked nodes are too few to hold
+   * all replicas of a lost checkpoint, so that sinks can read a backlog from fewer than three
+   * nodes.
+   */
+  boolean canStartSinkTasks() {
+    int uncheckedCount =
+        Sets.difference(term.getState().getBlobNodes().keySet(), checkedNodeIds).size();
+    return canSaveCheckpoints() || (isVerified() && uncheckedCount < BlobTable.REPLICA_COUNT);
   }
 
   /** Completes at the first comparison with a blob node, or after a short timeout. */

@@ -135,7 +135,7 @@ final class JobController implements DiskController.Job {
     long nowNanos = term.getLoop().getNanoTime();
     for (SinkState sink : log.getSinks()) {
       SinkEntry entry = getSinkEntry(sink);
-      if (blobs.isMetadataVerified()) {
+      if (blobs.canStartSinkTasks()) {
         entry.readers().advanceState();
       }
       entry

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.read;
 
-import io.epochlog.core.feature.FeatureLevel;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.epochlog.coordinator.proto.AdvanceRetention;
@@ -10,6 +9,7 @@ import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
@@ -140,7 +140,8 @@ final class RetentionController {
 
   /**
    * Replicates no confirmation for the guaranteed retention. This replaces the restart of the
-   * retention below feature level 0.4, which cannot replicate it. A new leader cannot tell whether its predecessor had suspended them, so it starts with a suspension.
+   * retention below feature level 0.4, which cannot replicate it. A new leader cannot tell whether
+   * its predecessor had suspended them, so it starts with a suspension.
    */
   void suspendConfirmations() {
     suspensionEndMillis =
