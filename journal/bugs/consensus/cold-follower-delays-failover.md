@@ -16,6 +16,6 @@ In 14 such kills after the fix, the longest checkpoint took 697 ms. The changes 
 
 **Not built.** Handshakes on another thread. Certificate checks were about a quarter of the loop's samples in a profile of a restart with 24 nodes.
 
-**Cost.** A rolling restart that ignores `/readyz` waits a few seconds for each coordinator.
+**Cost.** A rolling restart that ignores `/readyz` waits for each coordinator. With 67 jobs on an overloaded machine, a model tester saw stops of up to 13.8 s, against the limit of 15 s.
 
 **Test.** `GuardedStopTest.waitsForTheWarmUpOfAMemberThatTheMajorityNeeds`.
