@@ -19,6 +19,8 @@ The second check now compares the previous writers of all shards with every shar
 | One connection to each shard for the whole check | Every sink task would hold all shards at once, which can fill a server. |
 | Sharing the check within a worker | It stays quadratic. |
 
+The tester's sink then ran after 217 sessions. With 80 shards it ran after 797 sessions and 15 s; the report has 5,124 sessions and no row after 36 s.
+
 **Limits.** While the first shard has no rows, the first task of each other shard still visits every shard once. A new sink still waits for a shard that is down: that shard may hold another sink's rows of the same input, or none, and nothing else shows which.
 
 **Tests.** `OwnershipTest.startsAShardedSinkWithAFewConnectionsForEachShard`, `SqliteShardOwnershipTest.readsOnlyTheFirstShardOnceTheSinkHasRowsThere`, `ClaimAdmissionTest`
