@@ -26,6 +26,8 @@ class BacklogCapIT {
             cluster,
             CardEventJob.ROWS_PER_SECOND,
             CardEventJob.TestSink.createOnPostgres("digest", postgres));
+    // A cold sink starts behind, and a lowered cap discards nothing.
+    cluster.waitForJob("the sink to catch up", status -> status.getBacklogBytes() < CAP_BYTES / 2);
     cluster.runCommand(
         "job", "set", TestCluster.JOB_NAME, "--backlog-cap", Long.toString(CAP_BYTES));
     postgres.stopImmediately();
