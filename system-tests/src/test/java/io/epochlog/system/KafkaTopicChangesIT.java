@@ -358,15 +358,15 @@ class KafkaTopicChangesIT {
   @Test
   void shardsATableWhoseRowsAllFollowAPartitionIncrease() throws Exception {
     try (KafkaTopic topic = new KafkaTopic(kafka, 1)) {
-      cluster.runCommand("job", "submit", writeJob("grown", topic, "", "mode: append"));
+      cluster.runCommand("job", "submit", writeJob("resharded", topic, "", "mode: append"));
       topic.addPartitions(2);
       cluster.runCommand(
-          "job", "update", writeJob("grown", topic, ", partitions: 2", "mode: append"));
+          "job", "update", writeJob("resharded", topic, ", partitions: 2", "mode: append"));
       String sink = formatSink("sums", "mode: increment");
       Path sinkFile = Files.writeString(cluster.getDirectory().resolve("sums.yaml"), sink);
-      cluster.runCommand("sink", "add", "grown", sinkFile.toString(), "--from", "latest");
+      cluster.runCommand("sink", "add", "resharded", sinkFile.toString(), "--from", "latest");
       sendVersion(topic, 1);
-      waitForJob("grown", job -> job.getSavedRows() == KEY_COUNT && job.getBacklogRows() == 0);
+      waitForJob("resharded", job -> job.getSavedRows() == KEY_COUNT && job.getBacklogRows() == 0);
       postgres.executeSql("CREATE DATABASE second_shard");
       Files.writeString(
           sinkFile,
@@ -376,7 +376,7 @@ class KafkaTopicChangesIT {
 
       String errors =
           cluster
-              .tryCommand("sink", "add", "grown", sinkFile.toString(), "--replace", "sums")
+              .tryCommand("sink", "add", "resharded", sinkFile.toString(), "--replace", "sums")
               .errors();
 
       ExpectedFailure.assertFailsWith(
