@@ -29,4 +29,43 @@ An independent model reviewer read these changes (`ef07d24c..89b5695b`) and ran 
 | `RollingUpgradeIT`, `StoredFormatIT`, `StoredSavepointIT`, `StoredRaftLogTest` | Add release 0.4.0. `OldestRollingUpgradeIT` keeps the upgrade from 0.3.0. | Stricter | None. | |
 | `StatusFormatTest`, `QueryPlannerTest`, `RateMeterTest`, `StagedCutsTest`, `BatchDecoderTest`, `SqlSinkIT`, `SqlSourceIT`, `KafkaSinkModelIT`, the SQL and Valkey contract subclasses, and the fixtures | Signatures, version strings, stripped query text, and the same timeout on a separate thread. | As strict | None. | |
 
-After this review, the deleted test of a rewind at a barrier was restored as `OrderBarrierRewindTest`, and `ReplayModelIT` starts by epoch in place of a time only after a leader kill. `PipelineModelIT` holds the last quarter of each phase's rows until the kills, and writes it while the processes restart. Iceberg's `DurabilityTest.keepsTheMetadataFileOfAnUnreachableStandby` fails if the guard of the deletion is removed, and `CoordinatedFailureTest` asserts the poll's flag. The other changes that are less strict have not been tightened yet.
+## Second review
+
+An independent model reviewer read these changes (`51a9f90c..c9749ebd`) and ran nothing.
+
+| Test, invariant or model | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
+|---|---|---|---|---|
+| `UnfinalizedIssuesTest` | The expected failure of a loss that is accepted before the finalization became `MetadataLossTest.acceptsALossOnlyAfterTheFinalization`. | **LESS STRICT**, narrowly | A leader of 0.4.0 still accepts the loss without the logs' ends, so a sink with lost rows passes its claim. The manual says so, but no test does. | Restore the expected failure unchanged. |
+| `ConsumerIT`, `EncryptionIT` | The input lasts 200 s instead of at most 30 s, which also changes the seed's later draws. `ConsumerIT` raises its final rate in proportion, and requires every fault round. | Stricter | None: the faults, timeouts and exact comparisons are unchanged. | |
+| `BacklogCapIT` | Lowers the cap only once the backlog is below half of it. | As strict | None: the wait precedes the outage, and the bounds and rate are unchanged. | |
+| `PredecessorRestoreIT`, Valkey's `OwnershipTest` and `ServerFaultTest`, `PostgresSessionTest` | Expected failures became assertions. New cases require the refusal during a restart, and keep the expected failure of a restored sum. | Stricter | None. | |
+| `UnreachableHostTest`, `ConnectRecordTest`, `MarkerCheckTest`, `SqlSinkIT` | Short disks must keep the rows; an overlapping delete must stop; a gap counts as a marker only for records that were read before; `HAVING` needs no option, but a filtered changelog does. | As strict or stricter, for changed requirements | None. | |
+| `ConnectionLimitTest`, `OptionHistoryTest` | Two expected failures became tests of other designs: admission after a sink's first connection, and a later sink that waits for the replay. | As strict, for changed requirements | None: `ClaimAdmissionTest`, `SqlValidRowContract` and `RewindAcrossChangesIT` check the effects. | |
+| `EpochOutputTest` (deleted), `RecordEmitterTest` | `SubtaskWatermarksTest` replaces the former, asserts its expected failure, and adds 300 interleavings. The tests of the second split and of `markIdle` went with that code. | Stricter | None. | |
+| `PipelineModelIT`, `KafkaSinkTest`, `SinkContract`, `OmittedMarkerTest`, `SimulatedReader`, `BarriersFollowTheirRows` | Tightened as listed below. | Stricter | None that is new. | |
+| `KafkaSinkFaultTest`, `BackfillIT`, `SinkCommitTest`, `PostgresSuccessionContract`, `FileBlobDiskTest`, `WriterMonitorTest`, `TimeBoundIssuesTest`, `DiskBudgetTest`, `WriterMemoryTest`, `SourcePollingTest` | More cases and assertions; expected failures assert their present bounds. `SinkCommitTest` keeps its former input in a second test. | Stricter | None. | |
+| Planted fault `ignore-checkpoint-fingerprint` | Also disables the count of verified commands, which detects the same rollbacks. | As strict, for a changed product | None, but no planted fault removes only the fingerprint. | |
+| Three other planted faults | They follow moved code. `resume-moved-range-at-truncation` patched a method that was no longer called. | As strict or stricter | None. | |
+| The raft simulation | A new scenario delays heartbeats. The delay is zero in the others, which keep their seeds and deadlines. | As strict | None. | |
+| `RewindAcrossChangesIT`, `BlobMaintenanceTest`, `HandoverTest`, `PartitionHistoryTest`, `BatchDecoderTest`, `KafkaCluster`, `PostgresServer` and the other fixtures | Signatures, extracted methods, a wait for any sink, more listeners, and `pg_restore --if-exists`. | As strict | None. | |
+
+### Tests that can fail without a bug
+
+- `PredecessorRestoreIT.cancelAfterFirstPrepare`: if a writer's first cut is still in staging at the cancellation, the coordinator discards the prepared checkpoint, and the list of locations is empty.
+- `SourceWatermarkIT`: a cancelled job can count its last row after the next test has reset the static counters.
+- `NestedValueTest`: the `timestamptz[]` case needs a JVM in UTC.
+
+### The first review's less strict rows
+
+| Row | State in the code |
+|---|---|
+| The coordinator's `OrderBarrierTest` | Tightened: the deleted test is `OrderBarrierRewindTest`. |
+| `OmittedMarkerTest` | Tightened: a user without `Alter` must get "wait for an open transaction". |
+| Iceberg's `DurabilityTest` | Tightened: `keepsTheMetadataFileOfAnUnreachableStandby`, and the poll's flag in `CoordinatedFailureTest`. |
+| `KafkaSinkTest.readRows` | Tightened: it reads to the high watermark. Only two assertions, during the test's own transaction, read to the last stable offset. |
+| `PipelineModelIT` | Tightened: the last quarter of each phase follows the kills. A late kill can still find the processes idle. |
+| `BarriersFollowTheirRows` | Tightened: an end excuses rows only at an epoch's end, after lost commits and an added column. |
+| `SimulatedReader.startSession` | Tightened: the head must cover the epochs that were stored before the request, and the branch records no coverage. |
+| `ReplayModelIT`: start at a time | Partly tightened: the epoch replaces the time only after a leader kill. It does not assert that the time is refused. |
+| `StoreReplicas` | Not tightened. |
+| `EmbeddedCandidateTest` | Not tightened; the expected failure remains. |
