@@ -8,4 +8,4 @@
 
 **Fix.** After a failure between login and first reply, one connection of the process waits in the queue. Other attempts fail at once with an error that names the pool, until that connection gets a session. Each connection runs `SELECT 1`, in place of the driver's `SET application_name`.
 
-**Not changed.** The sink tasks without a session still deliver nothing until the pool or `max_connections` changes.
+**Not changed.** The sink tasks without a session still deliver nothing until the pool or `max_connections` changes. No attempt was made to learn the pool's size. The expected failure is `PostgresSessionTest.limitsTheQuotaToTheSizeOfASessionPool`.

@@ -14,6 +14,6 @@
 | Double the socket's timeout | The option would no longer bound how long a dead server goes unnoticed. |
 | Lower the limit after every abort | A probe aborts after 1.5 s, and that duration would then bound the limit's growth. |
 
-**Limit.** A single row, or a commit with deferred triggers, must still fit in `timeout`.
+**Limit.** A single row, or a commit with deferred triggers, must still fit in `timeout`. The expected failure is `PostgresLockContract.commitsARowThatOutlastsTheNetworkTimeoutAtARetry`.
 
 **Test.** `PostgresLockContract.shortensStatementsAfterANetworkTimeout` fails in all three modes without the fix.

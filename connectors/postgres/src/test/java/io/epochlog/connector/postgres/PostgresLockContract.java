@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.testing.ExpectedFailure;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +119,19 @@ abstract class PostgresLockContract extends PostgresTableContract {
     second.commitRows();
 
     assertThat(queryText("SELECT count(*), sum(hits) FROM events")).containsExactly("32|32");
+  }
+
+  @Test
+  void commitsARowThatOutlastsTheNetworkTimeoutAtARetry() throws Exception {
+    openDriver(1).close();
+    createTrigger("BEFORE INSERT", "PERFORM pg_sleep(10)");
+    Sink sink = createSink(SCHEMA, Map.of("timeout", "3s"));
+    SinkDriver first = openDriver(sink, SCHEMA, 1);
+    assertFailure(RETRYABLE, () -> first.addRow(0, 1, "a").commitRows());
+    SinkDriver second = openDriver(sink, SCHEMA, 2);
+
+    ExpectedFailure.assertFailsWith(
+        "did not respond within timeout (3000 ms)", () -> second.addRow(0, 1, "a").commitRows());
   }
 
   @Test

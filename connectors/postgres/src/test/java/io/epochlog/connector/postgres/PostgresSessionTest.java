@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -178,6 +179,19 @@ final class PostgresSessionTest extends PostgresFixture {
     await()
         .atMost(Duration.ofSeconds(30))
         .until(() -> sink.readConnectionQuota().orElseThrow().connectionCount() >= initialCount);
+  }
+
+  @Test
+  void limitsTheQuotaToTheSizeOfASessionPool(@TempDir Path directory) throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(directory, server, "pool_mode = session", "default_pool_size = 5"));
+    SinkConnection sink = openDriver(createOptions(pooler.getPort()), 1).getConnection();
+
+    int quota = sink.readConnectionQuota().orElseThrow().connectionCount();
+
+    ExpectedFailure.assertFailsWith(
+        "to be less than or equal to", () -> assertThat(quota).isLessThanOrEqualTo(5));
   }
 
   @Test
