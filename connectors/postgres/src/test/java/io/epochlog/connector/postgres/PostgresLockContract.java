@@ -1,6 +1,5 @@
 package io.epochlog.connector.postgres;
 
-import io.epochlog.testing.ExpectedFailure;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.sql.Connection;
 import java.util.ArrayList;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.postgres;
 
-import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
