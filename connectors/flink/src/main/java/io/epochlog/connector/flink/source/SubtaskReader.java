@@ -65,6 +65,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
   private @Nullable Barrier lastBarrier;
   private @Nullable RecordEmitter<T> emitter;
   private @Nullable SubtaskWatermarks<T> watermarks;
+  private long lastCheckpointId;
 
   /** Flink creates an output with its own watermarks for each. */
   private List<String> restoredSplitIds = List.of();
@@ -119,6 +120,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
         output.releaseOutputForSplit(splitId);
       }
       watermarks = WatermarkHook.installWatermarks(context, output);
+      watermarks.passCheckpoint(lastCheckpointId);
     }
     if (watermarks.exceedsMaxDrift()) {
       return InputStatus.NOTHING_AVAILABLE;
@@ -146,6 +148,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
 
   @Override
   public List<ReadProgress> snapshotState(long checkpointId) {
+    passCheckpoint(checkpointId);
     if (lastBarrier == null) {
       return restored;
     }
@@ -164,6 +167,11 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     if (barrier != null) {
       requireNonNull(reader).commitBarrier(barrier);
     }
+  }
+
+  @Override
+  public void notifyCheckpointAborted(long checkpointId) {
+    passCheckpoint(checkpointId);
   }
 
   @Override
@@ -207,6 +215,13 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
           () -> {
             throw failure;
           });
+    }
+  }
+
+  private void passCheckpoint(long checkpointId) {
+    lastCheckpointId = Math.max(lastCheckpointId, checkpointId);
+    if (watermarks != null) {
+      watermarks.passCheckpoint(lastCheckpointId);
     }
   }
 

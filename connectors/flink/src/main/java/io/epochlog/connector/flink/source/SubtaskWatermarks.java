@@ -25,6 +25,7 @@ final class SubtaskWatermarks<T> implements WatermarkGenerator<T> {
   private final OptionalLong maxDriftMillis;
 
   private long lastEpoch = -1;
+  private long lastCheckpointId;
   private long ownWatermark = Long.MIN_VALUE;
   private long emittedWatermark = Long.MIN_VALUE;
   private long reportedWatermark = Long.MIN_VALUE;
@@ -92,7 +93,9 @@ final class SubtaskWatermarks<T> implements WatermarkGenerator<T> {
         reportedWatermark = ownWatermark;
         isAwaitingGrant = needsGrants;
         hasReportedEnding = isEnding;
-        sender.accept(new Report(ownWatermark, lastEpoch, isIdle, isMarkedIdle, needsGrants));
+        sender.accept(
+            new Report(
+                ownWatermark, lastEpoch, lastCheckpointId, isIdle, isMarkedIdle, needsGrants));
       }
     }
   }
@@ -103,6 +106,17 @@ final class SubtaskWatermarks<T> implements WatermarkGenerator<T> {
     lastGrant = grant;
     if (pendingGrant == null) {
       pendingGrant = grant;
+    }
+  }
+
+  /**
+   * Follows a checkpoint's barrier or abort. An earlier report then has its grant, or gets none.
+   */
+  void passCheckpoint(long checkpointId) {
+    if (checkpointId > lastCheckpointId) {
+      lastCheckpointId = checkpointId;
+      hasReportedEnding &= !isAwaitingGrant;
+      isAwaitingGrant = false;
     }
   }
 

@@ -18,11 +18,15 @@ import java.util.Optional;
  * Confined to the coordinator's thread.
  */
 final class WatermarkAgreement {
-  private static final Report NO_REPORT = new Report(Long.MIN_VALUE, -1, false, false, false);
+  private static final Report NO_REPORT = new Report(Long.MIN_VALUE, -1, 0, false, false, false);
   private static final Comparator<Report> BY_WATERMARK =
       Comparator.comparingLong(Report::watermark).thenComparingLong(Report::epoch);
 
   private final Report[] reports;
+
+  /** The last checkpoint that has begun since each subtask started, or 0. */
+  private final long[] checkpointIds;
+
   private final boolean canBecomeIdle;
   private final BitSet possiblyIdleSubtasks = new BitSet();
 
@@ -39,12 +43,17 @@ final class WatermarkAgreement {
     canBecomeIdle = job.hasOtherSources() && job.hasCheckpoints();
     reports = new Report[subtaskCount];
     Arrays.fill(reports, NO_REPORT);
+    checkpointIds = new long[subtaskCount];
   }
 
-  /** Returns the answer if the subtask waits for one. */
+  /**
+   * Returns the answer if the subtask waits for one. A subtask that a checkpoint has yet to reach
+   * gets none, and reports again. Flink would hold that event back, and if the subtask then failed,
+   * every later checkpoint would wait for it.
+   */
   Optional<Grant> handleReport(int subtask, Report report) {
     reports[subtask] = report;
-    if (!report.needsGrant()) {
+    if (!report.needsGrant() || report.checkpointId() < checkpointIds[subtask]) {
       return Optional.empty();
     }
     Optional<Report> lowestActive =
@@ -73,10 +82,12 @@ final class WatermarkAgreement {
   /** The downstream operators restart with the subtask, and take it as active. */
   void resetSubtask(int subtask) {
     reports[subtask] = NO_REPORT;
+    checkpointIds[subtask] = 0;
     possiblyIdleSubtasks.clear(subtask);
   }
 
   void beginCheckpoint(long checkpointId) {
+    Arrays.fill(checkpointIds, checkpointId);
     if (isSuspended && possiblyIdleSubtasks.isEmpty()) {
       resumingCheckpointId = Math.min(resumingCheckpointId, checkpointId);
     }

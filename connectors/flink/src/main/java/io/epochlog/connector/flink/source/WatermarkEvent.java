@@ -8,12 +8,18 @@ sealed interface WatermarkEvent extends SourceEvent {
    * A subtask's state.
    *
    * @param watermark the strategy's result for the subtask's rows up to {@code epoch}
+   * @param checkpointId the last checkpoint that has reached the subtask, or was aborted
    * @param isIdle whether the strategy's idle timeout has expired
    * @param isMarkedIdle whether the subtask's last status for the downstream operators was idle
    * @param needsGrant whether the subtask waits for a {@link Grant}
    */
   record Report(
-      long watermark, long epoch, boolean isIdle, boolean isMarkedIdle, boolean needsGrant)
+      long watermark,
+      long epoch,
+      long checkpointId,
+      boolean isIdle,
+      boolean isMarkedIdle,
+      boolean needsGrant)
       implements WatermarkEvent {}
 
   /**

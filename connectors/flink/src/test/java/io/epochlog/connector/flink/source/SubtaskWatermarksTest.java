@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Random;
@@ -108,6 +109,18 @@ class SubtaskWatermarksTest {
     assertThat(faster.exceedsMaxDrift()).isFalse();
   }
 
+  @Test
+  void restartedSubtaskGetsAGrantBeforeItsFirstCheckpoint() {
+    WatermarkAgreement agreement = new WatermarkAgreement(2, new JobProperties(true, true));
+    WatermarkEvent.Report report = new WatermarkEvent.Report(10, 1, 0, true, false, true);
+    agreement.beginCheckpoint(7);
+    assertThat(agreement.handleReport(0, report)).isEmpty();
+
+    agreement.resetSubtask(0);
+
+    assertThat(agreement.handleReport(0, report)).isPresent();
+  }
+
   /** Each epoch's event times exceed those of the previous one, so no row may be late. */
   @Test
   void noRowIsLateInAnyInterleaving() throws Exception {
@@ -191,6 +204,15 @@ class SubtaskWatermarksTest {
 
     void completeCheckpoint() throws Exception {
       agreement.beginCheckpoint(++checkpointId);
+      for (Subtask subtask : subtasks) {
+        subtask.precedesBarrier = true;
+        // Flink delivers each earlier grant before the barrier.
+        while (!subtask.events.isEmpty()) {
+          subtask.events.remove().run();
+        }
+        subtask.precedesBarrier = false;
+        subtask.watermarks.passCheckpoint(checkpointId);
+      }
       drainChannels();
       agreement.completeCheckpoint(checkpointId);
       exchangeEvents();
@@ -260,6 +282,7 @@ class SubtaskWatermarksTest {
     final TimestampsAndWatermarks<Long> logic;
     final SubtaskWatermarks<Long> watermarks;
     private final ReaderOutput<Long> output;
+    boolean precedesBarrier;
     private long lastEpoch;
 
     @SuppressWarnings({"unchecked", "NullAway"}) // Only periodic emission uses the timer service.
@@ -315,15 +338,15 @@ class SubtaskWatermarksTest {
     }
 
     private void deliverReport(Job job, WatermarkEvent.Report report) {
-      job.agreement
-          .handleReport(index, report)
-          .ifPresent(
-              grant ->
-                  events.add(
-                      () -> {
-                        assertThat(watermarks.canEnd()).as("a grant for an ended task").isFalse();
-                        watermarks.handleGrant(grant);
-                      }));
+      Optional<WatermarkEvent.Grant> grant = job.agreement.handleReport(index, report);
+      if (grant.isPresent()) {
+        assertThat(precedesBarrier).as("a grant that Flink would hold back").isFalse();
+        events.add(
+            () -> {
+              assertThat(watermarks.canEnd()).as("a grant for an ended task").isFalse();
+              watermarks.handleGrant(grant.get());
+            });
+      }
     }
   }
 
