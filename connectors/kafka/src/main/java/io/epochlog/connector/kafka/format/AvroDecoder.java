@@ -116,7 +116,7 @@ final class AvroDecoder implements PayloadDecoder {
     if (target instanceof FieldTarget.Presence(Runnable listener)) {
       return (input, _) -> {
         listener.run();
-        input.skipValue(type, 0);
+        input.skipValue(type);
       };
     }
     if (type.getType() == Schema.Type.NULL) {
@@ -130,7 +130,7 @@ final class AvroDecoder implements PayloadDecoder {
       return (input, row) -> branches[input.readIndex(branches.length)].readValue(input, row);
     }
     return switch (target) {
-      case FieldTarget.Ignored _, FieldTarget.Presence _ -> (input, _) -> input.skipValue(type, 0);
+      case FieldTarget.Ignored _, FieldTarget.Presence _ -> (input, _) -> input.skipValue(type);
       case FieldTarget.Leaf(int column) -> new ColumnReader(type, column);
       case FieldTarget.Multiple(List<FieldTarget> targets) -> createRepeatedReader(type, targets);
       case FieldTarget.Container container ->

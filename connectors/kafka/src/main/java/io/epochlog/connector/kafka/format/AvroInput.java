@@ -133,31 +133,34 @@ final class AvroInput {
     }
   }
 
-  /** Moves past a value that lies within {@code depth} records, arrays and maps. */
-  void skipValue(Schema type, int depth) throws IOException {
-    countValue(depth);
-    switch (type.getType()) {
-      case NULL -> {}
-      case BOOLEAN -> readBoolean();
-      case INT -> readInt();
-      case LONG -> readLong();
-      case FLOAT -> skipBytes(Float.BYTES);
-      case DOUBLE -> skipBytes(Double.BYTES);
-      case STRING, BYTES, FIXED -> readContent(type);
-      case ENUM -> readIndex(type.getEnumSymbols().size());
-      case UNION -> skipValue(readBranch(type), depth);
-      case ARRAY -> readItems(_ -> skipValue(type.getElementType(), depth + 1));
-      case MAP ->
-          readItems(
-              _ -> {
-                skipBytes(readLong());
-                skipValue(type.getValueType(), depth + 1);
-              });
-      case RECORD -> {
-        for (Schema.Field field : type.getFields()) {
-          skipValue(field.schema(), depth + 1);
+  void skipValue(Schema type) throws IOException {
+    Skipper.INSTANCE.walkValue(this, type);
+  }
+
+  private static final class Skipper extends AvroWalker {
+    private static final Skipper INSTANCE = new Skipper();
+
+    @Override
+    boolean readScalar(AvroInput input, Schema type) throws IOException {
+      switch (type.getType()) {
+        case NULL -> {}
+        case BOOLEAN -> input.readBoolean();
+        case INT -> input.readInt();
+        case LONG -> input.readLong();
+        case FLOAT -> input.skipBytes(Float.BYTES);
+        case DOUBLE -> input.skipBytes(Double.BYTES);
+        case STRING, BYTES, FIXED -> input.readContent(type);
+        case ENUM -> input.readIndex(type.getEnumSymbols().size());
+        case UNION, ARRAY, MAP, RECORD -> {
+          return false;
         }
       }
+      return true;
+    }
+
+    @Override
+    void readMapKey(AvroInput input) throws IOException {
+      input.skipBytes(input.readLong());
     }
   }
 
@@ -177,7 +180,8 @@ final class AvroInput {
     remainingValueCount -= count;
   }
 
-  private long readBlockHeader() throws IOException {
+  /** Returns the item count of the next block of an array or a map, or 0 at its end. */
+  long readBlockHeader() throws IOException {
     long count = readLong();
     if (count < 0) {
       count = -count;

@@ -6,12 +6,10 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Writes an Avro value as plain JSON, for a json column. A union becomes its branch. */
-final class AvroJson {
-  private final AvroInput input;
+final class AvroJson extends AvroWalker {
   private final JsonGenerator output;
 
-  private AvroJson(AvroInput input, JsonGenerator output) {
-    this.input = input;
+  private AvroJson(JsonGenerator output) {
     this.output = output;
   }
 
@@ -19,13 +17,13 @@ final class AvroJson {
   static byte[] convertValue(AvroInput input, Schema type) throws IOException {
     JsonBuffer text = new JsonBuffer();
     try (JsonGenerator output = JsonMapper.shared().createGenerator(text)) {
-      new AvroJson(input, output).copyValue(type, 0);
+      new AvroJson(output).walkValue(input, type);
     }
     return text.toByteArray();
   }
 
-  private void copyValue(Schema type, int depth) throws IOException {
-    input.countValue(depth);
+  @Override
+  boolean readScalar(AvroInput input, Schema type) throws IOException {
     switch (type.getType()) {
       case NULL -> output.writeNull();
       case BOOLEAN -> output.writeBoolean(input.readBoolean());
@@ -40,43 +38,49 @@ final class AvroJson {
           output.writeString(input.readString());
         }
       }
-      case BYTES, FIXED -> copyBinary(type);
+      case BYTES, FIXED -> copyBinary(input, type);
       case ENUM ->
           output.writeString(
               type.getEnumSymbols().get(input.readIndex(type.getEnumSymbols().size())));
-      case UNION -> copyValue(input.readBranch(type), depth);
-      case ARRAY -> {
-        output.writeStartArray();
-        input.readItems(_ -> copyValue(type.getElementType(), depth + 1));
-        output.writeEndArray();
+      case UNION, ARRAY, MAP, RECORD -> {
+        if (type.getType() != Schema.Type.RECORD || !AvroDecoder.isVariableDecimal(type)) {
+          return false;
+        }
+        output.writeNumber(AvroDecoder.readVariableDecimal(input, type));
       }
-      case MAP -> {
-        output.writeStartObject();
-        input.readItems(_ -> copyField(input.readString(), type.getValueType(), depth + 1));
-        output.writeEndObject();
-      }
-      case RECORD -> copyRecord(type, depth);
+    }
+    return true;
+  }
+
+  @Override
+  void readMapKey(AvroInput input) throws IOException {
+    output.writeName(input.readString());
+  }
+
+  @Override
+  void startContainer(Schema type) {
+    if (type.getType() == Schema.Type.ARRAY) {
+      output.writeStartArray();
+    } else {
+      output.writeStartObject();
     }
   }
 
-  private void copyRecord(Schema type, int depth) throws IOException {
-    if (AvroDecoder.isVariableDecimal(type)) {
-      output.writeNumber(AvroDecoder.readVariableDecimal(input, type));
-      return;
-    }
-    output.writeStartObject();
-    for (Schema.Field field : type.getFields()) {
-      copyField(field.name(), field.schema(), depth + 1);
-    }
-    output.writeEndObject();
-  }
-
-  private void copyField(String name, Schema type, int depth) throws IOException {
+  @Override
+  void startField(String name) {
     output.writeName(name);
-    copyValue(type, depth);
   }
 
-  private void copyBinary(Schema type) throws IOException {
+  @Override
+  void endContainer(Schema type) {
+    if (type.getType() == Schema.Type.ARRAY) {
+      output.writeEndArray();
+    } else {
+      output.writeEndObject();
+    }
+  }
+
+  private void copyBinary(AvroInput input, Schema type) throws IOException {
     int start = input.readContent(type);
     int end = input.getPosition();
     LogicalType logicalType = LogicalType.fromAvro(type);

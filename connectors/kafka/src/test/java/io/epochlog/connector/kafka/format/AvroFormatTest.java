@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumReader;
@@ -158,6 +159,25 @@ class AvroFormatTest {
     assertThat(createFixture("v json").decodeRecord(null, value)).contains("rejected", expected);
     assertThat(createFixture().setOption("ignore_fields", "v").decodeRecord(null, value))
         .contains("rejected", expected);
+  }
+
+  /** The size of a frame depends on the compiler, so the stack must not grow with the depth. */
+  @Test
+  void readsTheDeepestValueWithoutRecursion() throws Exception {
+    String field = "{'name':'v','type':['null',{'type':'map','values':'Event'}]}";
+    int id = registry.registerSchema("events", "AVRO", formatSchema(field));
+    int mapCount = 249;
+    String hex = "0202026b02".repeat(mapCount) + "00" + "00".repeat(mapCount);
+    byte[] value = SchemaRegistryServer.addHeader(id, HexFormat.of().parseHex("02" + hex));
+    for (DecoderFixture fixture :
+        List.of(createFixture("v json"), createFixture().setOption("ignore_fields", "v"))) {
+      String expected = fixture.decodeRecord(null, value);
+      FutureTask<String> decoding = new FutureTask<>(() -> fixture.decodeRecord(null, value));
+
+      Thread.ofPlatform().stackSize(176 << 10).start(decoding);
+
+      assertThat(decoding.get()).startsWith("INSERT").isEqualTo(expected);
+    }
   }
 
   @Test
