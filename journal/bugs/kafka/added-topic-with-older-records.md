@@ -6,6 +6,8 @@
 
 **Rejected by reasoning, not built.** Refusing every topic with records refuses disjoint keys too. Positions for all rows would remove the gain of the source's check.
 
+**Why the refusal stays.** A job has saved and deleted one key, Kafka has removed both records, and the added topic has an older record of key 2. If the deleted key was 2, the topic must be refused, and otherwise accepted. Kafka, the log and the table are equal in both cases. A barrier for one topic's splits would not change that.
+
 **Cost.** The command reads the saved range again, and may pause the job. If Kafka may have removed part of that range, or the added topic has over 4,000,000 records, the operator must confirm the topic even if the keys are disjoint.
 
 **Test.** `OrderBarrierTest.addsATopicOnlyIfItHasNoKeyFromTheSourceCheck`.

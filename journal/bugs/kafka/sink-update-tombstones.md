@@ -6,7 +6,14 @@
 
 **Fix.** The Kafka and Valkey sinks share `UpdateBeforeFilter`, which pairs by key over the transaction. Above 1 MiB of unpaired keys it partitions the rest of the transaction into temporary files, so the heap is bounded and the result is the same.
 
-**Not chosen.** An `append` sink still writes a tombstone if a checkpoint divides an update. The requirement that makes writers refuse such a cut for `upsert` also refuses the lone `UPDATE_BEFORE` of a key change, which this mode documents. Holding the key in the progress until a later epoch would keep a key change's tombstone from an idle job. Neither was built.
+**What remains.** An `append` sink still writes a tombstone if a checkpoint divides an update. At that checkpoint these two logs are equal, and need different results:
+
+| Log | Right result |
+|---|---|
+| `UPDATE_BEFORE` of key 1, the checkpoint, and no further row of that key, as after a key change or a `HAVING` | A tombstone |
+| `UPDATE_BEFORE` of key 1, the checkpoint, and `UPDATE_AFTER` of key 1 in any later epoch | No tombstone |
+
+The writer has seen the same calls in both, so the requirement that makes it refuse such a cut for `upsert` would also refuse the first log, which this mode documents. Holding the key for one epoch would be a time window, and would keep the tombstone from an idle job. Neither was built.
 
 **Cost.** 1 MiB more for each connection, and a copy of each key and value. The tombstone of a changed key now ends its transaction. Not measured.
 
