@@ -12,6 +12,8 @@ The evidence can lie in a later response. An omission needs a time without a lea
 
 **Compacted topics.** The same tester let the cleaner remove another producer's record between the two transactions, and 100 aborted records were saved, because any gap counted as a removed marker. The cleaner removes a marker only after its records, so a gap now counts only for a transaction whose records were read before. A search for a marker that reaches the partition's end fetches the records again.
 
+That caused a false stop, which another independent model tester showed. A search had passed a second transaction, the job waited at its cap, and the cleaner removed that transaction with its marker. Before its records are decoded, a transaction from an earlier response must now still have its first batch; otherwise the scan starts again.
+
 **What remains.** A producer of the older protocol keeps its epoch and continues its sequence numbers across transactions. So these two histories leave the same batches, and need different results:
 
 | History | Right result |

@@ -56,12 +56,15 @@ public final class ChunkQueue {
     chunks.add(new QueuedChunk(chunk, memory));
   }
 
-  /** Precedes the chunks of {@code fetched}, if they are decoded at all. */
-  void scanResponse(PartitionData fetched, TransactionOutcomes outcomes) {
+  /** Precedes the chunks of {@code fetched}, which are decoded only if it {@code isAtPosition}. */
+  void scanResponse(PartitionData fetched, boolean isAtPosition, TransactionOutcomes outcomes) {
     stableOffset = fetched.lastStableOffset();
     MarkerCheck earlier = markers;
     if (earlier != null) {
-      markers = earlier.scanBatches(fetched, getFetchPosition().offset(), outcomes);
+      long offset = getFetchPosition().offset();
+      MarkerCheck verified =
+          isAtPosition ? earlier.verifyUnreadTransactions(fetched, offset) : earlier;
+      markers = verified.scanBatches(fetched, offset, outcomes);
     }
   }
 

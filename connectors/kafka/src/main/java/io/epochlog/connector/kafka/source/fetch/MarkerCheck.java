@@ -1,11 +1,14 @@
 package io.epochlog.connector.kafka.source.fetch;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -32,6 +35,34 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
             .filter(open -> open.lacksMarker() || open.firstOffset() < offset)
             .toList(),
         offset);
+  }
+
+  /**
+   * Restarts the check if {@code fetched}, which begins at {@code offset}, lacks the first batch of
+   * a transaction that an earlier response had. Compaction may then have removed its marker too.
+   */
+  MarkerCheck verifyUnreadTransactions(PartitionData fetched, long offset) {
+    Set<Long> firstOffsets = new HashSet<>();
+    openTransactions.forEach(open -> firstOffsets.add(open.firstOffset()));
+    firstOffsets.removeIf(firstOffset -> firstOffset < offset);
+    if (firstOffsets.isEmpty()) {
+      return this;
+    }
+    long responseEnd = offset;
+    try {
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
+        if (batch.isTransactional() && batch.countOrNull() > 0) {
+          firstOffsets.remove(batch.baseOffset());
+        }
+        responseEnd = batch.nextOffset();
+      }
+    } catch (KafkaException _) {
+      // The decoder stops at the corrupt batch.
+    }
+    return firstOffsets.isEmpty() || Collections.min(firstOffsets) >= responseEnd
+        ? this
+        : new MarkerCheck(
+            openTransactions.stream().filter(open -> open.firstOffset() < offset).toList(), offset);
   }
 
   /**

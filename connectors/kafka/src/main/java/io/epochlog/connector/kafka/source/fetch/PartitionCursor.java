@@ -92,7 +92,7 @@ final class PartitionCursor {
 
   /** Scans the markers of a response, and returns whether its records are those at the position. */
   boolean scanResponse(PartitionData fetched) {
-    queue.scanResponse(fetched, options.transactionOutcomes());
+    queue.scanResponse(fetched, unverifiedTransaction == null, options.transactionOutcomes());
     if (unverifiedTransaction == null) {
       return true;
     }

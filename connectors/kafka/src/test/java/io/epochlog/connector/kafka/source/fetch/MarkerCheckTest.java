@@ -208,6 +208,24 @@ class MarkerCheckTest {
     assertThat(queue.getMarkers().openTransactions()).isEmpty();
   }
 
+  /** The search for one marker has passed another transaction, and the reader has then waited. */
+  @Test
+  void forgetsAnUnreadTransactionThatCompactionHasRemoved() {
+    addRecord(PRODUCER_ID + 1, 0);
+    addRecord(PRODUCER_ID, 1);
+    cursor.scanResponse(createResponse(2));
+    batches.set(1, MemoryRecords.EMPTY);
+    batches.add(MemoryRecords.EMPTY);
+    addRecord(PRODUCER_ID, 2);
+
+    cursor.scanResponse(createResponse(4));
+
+    assertThat(queue.getMarkers().openTransactions())
+        .containsExactly(
+            new OpenTransaction(PRODUCER_ID + 1, 0, 0, 0, -1),
+            new OpenTransaction(PRODUCER_ID, 2, 0, 3, -1));
+  }
+
   private void addUnmarkedTransaction(ControlRecordType nextOutcome) {
     addRecord(PRODUCER_ID, 1);
     addRecord(PRODUCER_ID, 2);
