@@ -132,7 +132,10 @@ class PredecessorRestoreIT extends CountingJobFixture {
   /** Returns where the job would have stored its first checkpoint. */
   private Path cancelAfterFirstPrepare() throws Exception {
     fixture.retainCheckpoints(configuration, jobName);
-    endStalledTasks(() -> !listPendingLocations().isEmpty(), PredecessorRestoreIT::cancelJob);
+    // The log forgets the checkpoint if the cancellation precedes the staging of a cut.
+    for (int attempt = 0; attempt < 10 && listPendingLocations().isEmpty(); attempt++) {
+      endStalledTasks(() -> !listPendingLocations().isEmpty(), PredecessorRestoreIT::cancelJob);
+    }
     return Path.of(URI.create(listPendingLocations().get(0).getName()));
   }
 

@@ -1,6 +1,7 @@
 package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.Checkpoint;
@@ -91,7 +92,7 @@ class SourceWatermarkIT {
       commitEpoch(writer);
       waitUntil(() -> PASSED_TIME.get() >= 3099 && ROW_COUNT.get() == 103);
     }
-    job.cancel().get();
+    cancelJob();
 
     assertThat(LATE_ROW_COUNT).hasValue(0);
   }
@@ -106,7 +107,7 @@ class SourceWatermarkIT {
 
     startJob(STRATEGY.withIdleness(Duration.ofMillis(100)), /* hasOtherSource= */ true);
     waitUntil(() -> PASSED_TIME.get() == OTHER_SOURCE_TIME);
-    job.cancel().get();
+    cancelJob();
   }
 
   /** The first subtask waits at the order barrier with the lowest watermark. */
@@ -128,7 +129,7 @@ class SourceWatermarkIT {
     startJob(
         STRATEGY.withWatermarkAlignment("group", Duration.ofMillis(100), Duration.ofMillis(20)));
     waitUntil(() -> PASSED_TIME.get() >= 5018 && ROW_COUNT.get() == 103);
-    job.cancel().get();
+    cancelJob();
 
     assertThat(LATE_ROW_COUNT).hasValue(0);
   }
@@ -191,6 +192,13 @@ class SourceWatermarkIT {
         .uid("check")
         .sinkTo(new DiscardingSink<>());
     job = environment.executeAsync();
+  }
+
+  /** Returns once the tasks have ended, so that they change no counter of the next test. */
+  private void cancelJob() {
+    CompletableFuture<?> result = job.getJobExecutionResult();
+    job.cancel().join();
+    assertThat(catchThrowable(result::join)).isNotNull();
   }
 
   private static boolean delayRow(long time) {
