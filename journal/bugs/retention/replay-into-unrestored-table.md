@@ -4,10 +4,10 @@
 
 **Cause.** The replay went to `b`, where the rows had been committed. The coordinator notices a progress table that was replaced without its table only if two consecutive claims name the same table, and these named `a` and then `b`.
 
-**Fix.** A claim that follows a rewind with a new progress table marks the table ids of all retained versions. A replay that finds such an id stops, because that table has outlived the restore. The error names `--current-options` for the present table, and `--trust-target` for a former one that has been emptied.
+**Fix.** Each retained version keeps, for each shard, its table's id and the number of times that the progress table has been replaced since a claim saw that id. A replay stops if it finds the same id after a replacement, because that table has outlived the restore. It also stops after two, because a new id may then be from the first. The first fix lacked that count, and an independent model tester doubled 1,000 rows with two restores, or a move and a restore. The error names `--current-options` for the present table, and `--trust-target` for a former one that has been emptied.
 
 **Rejected.** Storing each version's progress table id would stop a replacement with another progress table after every failover. Letting the first `--trust-target` cover the former tables would accept one that the operator has not looked at.
 
-**Cost.** A restore across two new tables needs a second `--trust-target`.
+**Cost.** A restore across two new tables needs a second `--trust-target`, and a replay into a former table after two restores needs one even if that table is right.
 
-**Test.** `OptionHistoryTest.stopsBeforeAReplayIntoAFormerTableThatWasNotRestoredWithTheProgress` and `replaysIntoAFormerTableThatWasRestoredWithTheProgress`
+**Test.** `OptionHistoryTest.stopsBeforeAReplayIntoAFormerTableThatWasNotRestoredWithTheProgress`, `stopsBeforeAReplayIntoAFormerTableAfterASecondRestore` and `replaysIntoAFormerTableThatWasRestoredWithTheProgress`

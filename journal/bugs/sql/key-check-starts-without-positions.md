@@ -4,7 +4,7 @@
 
 **Cause.** In a table without `_vnode` and `_epoch`, only the position table shows a key's split. It is empty when the check starts after an upgrade or after `key_order_check: sink`. Its name depends on the target's, so it also started empty after a rename, which lost the positions of deleted keys in every table too.
 
-**Fix of the rename.** A sink without a position table looks in the job catalog for a former name of the same table id, and renames that name's position table.
+**Fix of the rename.** A sink without a position table looks in the job catalog for a former name of the same table id, and renames that name's position table. The first version left the index its name, so the restore of an earlier dump failed; an independent model tester showed it.
 
 **The late start stays open.** Take a table with the key `a`, which a sink without the check wrote from split 0. Take another in which it came from split 1. Both tables, both progress tables and both coordinators are equal, because the log has released the row. The next row of `a` from split 1 needs a stop in the first and none in the second. A stop at every existing key would refuse each upgraded job, and recording every key from the start halves the speed of all sinks whose source proves the placement.
 

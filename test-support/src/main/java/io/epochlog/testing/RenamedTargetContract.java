@@ -23,9 +23,13 @@ public interface RenamedTargetContract {
   /** Opens the test's own connection to the database. */
   Connection openConnection() throws SQLException;
 
-  /** The table has no position columns, so only the position table shows the key's split. */
   @Test
   default void comparesWithKeysFromBeforeARenameButNotWithThoseOfAnotherTable() throws Exception {
+    assertCheckFollowsARename();
+  }
+
+  /** The table has no position columns, so only the position table shows the key's split. */
+  default void assertCheckFollowsARename() throws Exception {
     ConnectorOptions upsert = getConnectionOptions().withOption("mode", "upsert");
     try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {

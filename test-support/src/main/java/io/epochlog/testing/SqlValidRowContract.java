@@ -98,6 +98,19 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
   }
 
   @Test
+  void passesTheCopiedProgressOfASinkThatHasLeftATableAtAnotherAddress() throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob former = catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    commitRow(former, 1, 1);
+    former.updateSink(upsert.withOption("url", upsert.getString("url") + "_production"));
+    former.leaveTable(createOptions("archive"), 2);
+
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert), 1, 3);
+
+    assertThat(queryText("SELECT version FROM events")).containsExactly("3");
+  }
+
+  @Test
   void waitsForTheReplayOfAnotherClustersSink() throws Exception {
     ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
     FakeJob former = new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);

@@ -24,6 +24,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink has reported 20 rows in the table january, whose id is 1. */
 class OptionHistoryTest extends StateMachineFixture {
@@ -190,6 +192,43 @@ class OptionHistoryTest extends StateMachineFixture {
     requestRewind(RewindSinkRequest.newBuilder().setTrustTarget(true));
     assertThat(submitClaim(replay).getEndSequencesList()).containsExactly(20L);
     assertThat(submitClaim(replay).hasAccepted()).as("without a pending rewind").isTrue();
+  }
+
+  /** The first restore, or the move, has given the former table an id that no claim has shown. */
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "8"})
+  void stopsBeforeAReplayIntoAFormerTableAfterASecondRestore(String systemId) {
+    submitClaim(createClaimWithProgress("1", "original", 20));
+    updateSink("old-server", "february");
+    submitClaim(createClaimWithProgress("2", "original", 20));
+    ClaimReport.Builder claim = createClaimWithProgress("2", "first", 20);
+    claim.getStoreBuilder().setSystemId(systemId);
+    requestRewind(RewindSinkRequest.newBuilder().setTrustTarget(true));
+    submitClaim(claim);
+    requestRewind(RewindSinkRequest.newBuilder());
+    claim.setNextSequences(0, 10).getStoreBuilder().setTableId("4").setProgressId("second");
+    submitClaim(claim);
+
+    claim.getStoreBuilder().setTableName("1").setTableId("3");
+
+    assertThat(submitClaim(claim).getStopReason()).contains("twice", "--trust-target");
+  }
+
+  @Test
+  void replaysWithoutAnAddedColumnAfterSeveralRestoresOfThePresentTable() {
+    submitClaim(createClaimWithProgress("1", "original", 20));
+    ColumnMessage.Builder column = ColumnMessage.newBuilder().setName("tier").setType("string");
+    applyCommand(
+        Command.newBuilder()
+            .setUpdateJob(UpdateJobRequest.newBuilder().setJobName("job").setAddedColumn(column)));
+    ClaimReport.Builder claim = createClaimWithProgress("1", "original", 20);
+    for (String restoreId : List.of("first", "second", "third")) {
+      requestRewind(RewindSinkRequest.newBuilder());
+      claim.getStoreBuilder().setTableId(restoreId).setProgressId(restoreId);
+      submitClaim(claim.setNextSequences(0, restoreId.equals("third") ? 10 : 20));
+    }
+
+    assertThat(submitClaim(claim).getEndSequencesList()).containsExactly(20L);
   }
 
   @Test

@@ -35,10 +35,10 @@ record PositionTableRenamer(
   }
 
   private void renameTable(TableName former, TableName present) throws SQLException, SinkException {
-    String sql =
-        "ALTER TABLE %s RENAME TO %s".formatted(former, TableName.quoteIdentifier(present.name()));
     try {
-      Statements.executeSql(connection, sql);
+      // This renames the index too, whose former name is in earlier dumps.
+      TableName source = session.getShardReader().qualifyName(connection, former);
+      session.renameKeyTable(source, new TableName(source.schema(), present.name()));
     } catch (SQLException e) {
       // Another sink task may have renamed it.
       if (!connection.isClosed() && hasTable(present)) {
@@ -49,8 +49,8 @@ record PositionTableRenamer(
       }
       throw new SinkException(
           SinkException.Kind.REJECTED,
-          "table %s was renamed, and the sink's role may not rename the table of its key order check; as its owner, run: %s"
-              .formatted(tables.target(), sql),
+          "table %s was renamed, and the sink's role may not rename the table of its key order check; make that role the owner of %s"
+              .formatted(tables.target(), former),
           e);
     }
   }

@@ -58,16 +58,17 @@ record ReplayOrderCheck(TargetLocation location, SqlSinkOptions options, SinkCla
     List<ShardReader.FoundTable> progressTables =
         location.reader().listProgressTables(location.connection(), location.progressTable());
     Map<Integer, Long> sequences = readSequences(former, progressTables);
+    boolean hasSameAddress = hasSameAddress(formerOptions);
     if (sequences.entrySet().stream()
         .anyMatch(entry -> entry.getValue() < former.getEndSequences(entry.getKey()))) {
-      return true;
+      // Otherwise this is a copy of the database, or one that the sink has moved away from.
+      return hasSameAddress || former.getLossSuspected() || former.getPaused();
     }
     if (sequences.size() >= former.getEndSequencesCount() / former.getSpec().getShardCount()
         || former.getEndSequencesList().stream().allMatch(end -> end == 0)) {
       return false;
     }
     // The sink's progress is lost, unreadable, or in another database.
-    boolean hasSameAddress = hasSameAddress(formerOptions);
     return former.getLossSuspected()
         ? hasSameAddress || hasSameId || !sequences.isEmpty()
         : hasSameAddress && progressTables.stream().allMatch(ShardReader.FoundTable::isReadable);

@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -395,13 +396,14 @@ public final class ClaimReview {
   private Optional<String> findReplayIntoUnrestoredTable() {
     if (rewind.getTrustTarget()
         || !sink.getOptionHistory()
-            .replaysIntoUnrestoredTable(claims.getShardRange(vnodes), claim)) {
+            .replaysIntoUnrestoredTable(
+                claims.getShardRange(vnodes), claims.findShardIndex(vnodes), claim)) {
       return Optional.empty();
     }
     return Optional.of(
-        ("the progress table was restored and the sink's former table %1$s was not, so it could get rows twice; to"
+        ("the progress table was restored, and nothing shows that the sink's former table %1$s was too, so it could get rows twice; to"
                 + " deliver the lost rows to the present table, run: %2$s --current-options; to deliver them to %1$s,"
-                + " restore it too, or empty it if it is newer than the backup, and run: %2$s --trust-target")
+                + " make sure that it is from the same backup, or empty it if it is newer than the backup, and run: %2$s --trust-target")
             .formatted(found.getTableName(), formatCommand()));
   }
 
@@ -410,17 +412,7 @@ public final class ClaimReview {
     if (!hasProgress()) {
       return;
     }
-    if (claims.isRewindRequested(vnodes)
-        && isSameSystem()
-        && !recorded.getProgressId().isEmpty()
-        && !recorded.getProgressId().equals(found.getProgressId())) {
-      sink.getOptionHistory().recordRestoredProgress(found.getSystemId());
-    }
-    if (sink.getOptionHistory()
-        .recordClaim(
-            claims.getShardRange(vnodes), vnodes, claim, sink.getSpec(), sink.getCommitted())) {
-      sink.getReaders().endGeneration();
-    }
+    updateOptionHistory();
     sink.getRetention()
         .rewindVnodes(streamVnodesBehind(sink.getCommitted()).toArray(), this::isHeld);
     claims.recordVerification(vnodes);
@@ -431,6 +423,21 @@ public final class ClaimReview {
         sink.getReaders().endGeneration();
       }
     }
+  }
+
+  private void updateOptionHistory() {
+    OptionHistory history = sink.getOptionHistory();
+    VnodeRange shard = claims.getShardRange(vnodes);
+    int shardIndex = claims.findShardIndex(vnodes);
+    if (!recorded.getProgressId().isEmpty()
+        && !(isSameSystem() && recorded.getProgressId().equals(found.getProgressId()))) {
+      history.recordRestoredProgress(shardIndex);
+    }
+    SinkSpec claimed = history.getAssignedSpec(shard, sink.getSpec());
+    if (history.recordClaim(shard, vnodes, claim, sink.getSpec(), sink.getCommitted())) {
+      sink.getReaders().endGeneration();
+    }
+    history.recordTableId(shardIndex, claimed, claim, rewind.getTrustTarget());
   }
 
   private IntStream streamVnodesBehind(VnodePositions positions) {

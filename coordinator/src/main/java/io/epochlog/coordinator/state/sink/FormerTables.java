@@ -72,6 +72,7 @@ public final class FormerTables {
             .setJobName(log.getSpec().getName())
             .setSpec(RowOptions.restoreOptions(sink.getSpec(), version.getSpec()))
             .addAllTableIds(version.getTableIdsList())
+            .setPaused(sink.isPaused())
             .setLossSuspected(
                 !version.getReplayingVnodes().isEmpty()
                     || sink.getClaims().mayLackRows(log.getAllVnodes())

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state.sink;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.proto.FormerOptionsRecord;
@@ -13,8 +14,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +32,7 @@ public final class OptionHistory {
     private final List<String> tableIds;
     private final long[] endSequences;
     private final long endCommandNumber;
-    private final Set<String> unrestoredTableIds;
+    private final TableRestores restores;
 
     /** The vnodes whose store was found before their end, and has not reached it since. */
     private final BitSet replayingVnodes;
@@ -46,18 +45,19 @@ public final class OptionHistory {
       tableIds = stored.getTableIdsList();
       endSequences = Longs.toArray(stored.getEndSequencesList());
       endCommandNumber = stored.getEndCommandNumber();
-      unrestoredTableIds = new TreeSet<>(stored.getUnrestoredTableIdsList());
+      restores = new TableRestores(stored);
       replayingVnodes = BitSet.valueOf(stored.getReplayingVnodes().toByteArray());
     }
 
     FormerOptionsRecord toRecord() {
-      return FormerOptionsRecord.newBuilder()
+      FormerOptionsRecord.Builder record = FormerOptionsRecord.newBuilder();
+      restores.writeTo(record);
+      return record
           .setSpec(spec)
           .setColumnCount(columnCount)
           .addAllTableIds(tableIds)
           .addAllEndSequences(Longs.asList(endSequences))
           .setEndCommandNumber(endCommandNumber)
-          .addAllUnrestoredTableIds(unrestoredTableIds)
           .setReplayingVnodes(ByteString.copyFrom(replayingVnodes.toByteArray()))
           .build();
     }
@@ -118,7 +118,7 @@ public final class OptionHistory {
 
   /** Records {@code spec} and the schema of {@code job}, just before one of them is replaced. */
   void recordChange(
-      SinkSpec spec, SinkSpec next, JobSpec job, List<String> tableIds, long commandNumber) {
+      SinkSpec spec, SinkSpec next, JobSpec job, SinkClaims claims, long commandNumber) {
     if (!RowOptions.haveSameOption(spec, next, "key_prefix")) {
       // Each key_prefix has its own progress and timeline, to which no end sequence applies.
       clearVersions();
@@ -134,7 +134,9 @@ public final class OptionHistory {
                   .setSpec(spec)
                   .setEndCommandNumber(commandNumber)
                   .setColumnCount(job.getSchema().getColumnsCount())
-                  .addAllTableIds(isReplaying() ? List.of() : tableIds)
+                  .addAllTableIds(isReplaying() ? List.of() : claims.listTableIds())
+                  .addAllShardTableIds(
+                      Lists.transform(claims.listShardTableIds(), id -> isReplaying() ? "" : id))
                   .addAllEndSequences(Longs.asList(endSequences))
                   .build()));
     }
@@ -194,20 +196,37 @@ public final class OptionHistory {
     return false;
   }
 
-  /** Follows a restore that has replaced the progress table on the system {@code systemId}. */
-  void recordRestoredProgress(String systemId) {
-    for (Version version : versions) {
-      version.tableIds.stream()
-          .filter(id -> id.startsWith(systemId + "/"))
-          .forEach(version.unrestoredTableIds::add);
-    }
+  /** Follows an accepted claim that has found another progress table than the previous one. */
+  void recordRestoredProgress(int shardIndex) {
+    versions.forEach(version -> version.restores.recordRestore(shardIndex));
   }
 
-  /** Returns whether {@code shard} replays into a table that has outlived a restored progress. */
-  boolean replaysIntoUnrestoredTable(VnodeRange shard, ClaimReport claim) {
+  /** Returns whether {@code shard} replays into a table that may have outlived a restore. */
+  boolean replaysIntoUnrestoredTable(VnodeRange shard, int shardIndex, ClaimReport claim) {
     return findReplayedVersion(shard)
-        .filter(version -> version.unrestoredTableIds.contains(formatTableId(claim)))
+        .filter(version -> version.restores.mayHaveMissedRestore(shardIndex, formatTableId(claim)))
         .isPresent();
+  }
+
+  /** Returns the options with which {@code shard} is assigned. */
+  SinkSpec getAssignedSpec(VnodeRange shard, SinkSpec present) {
+    return findReplayedVersion(shard).map(version -> version.spec).orElse(present);
+  }
+
+  /**
+   * Follows {@link #recordClaim} of a claim with the options {@code claimed}. A table that has
+   * missed a restore stays marked for the replay into it, unless {@code isTrusted}.
+   */
+  void recordTableId(int shardIndex, SinkSpec claimed, ClaimReport claim, boolean isTrusted) {
+    String tableId = formatTableId(claim);
+    versions.stream()
+        .filter(version -> RowOptions.haveSameTarget(version.spec, claimed))
+        .filter(
+            version ->
+                isTrusted
+                    || version.replayingVnodes.isEmpty()
+                    || !version.restores.hasMissedRestore(shardIndex, tableId))
+        .forEach(version -> version.restores.recordMatch(shardIndex, tableId));
   }
 
   void clearVersions() {
@@ -245,7 +264,6 @@ public final class OptionHistory {
       followRename(formatTableId(claim), present);
     }
     for (Version version : versions) {
-      version.unrestoredTableIds.remove(formatTableId(claim));
       for (int index = 0; index < claim.getNextSequencesCount(); index++) {
         int vnode = vnodes.start() + index;
         long sequence = claim.getNextSequences(index);

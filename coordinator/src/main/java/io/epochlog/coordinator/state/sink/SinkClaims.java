@@ -197,9 +197,15 @@ public final class SinkClaims {
 
   @StateMachineOnly
   public List<String> listTableIds() {
+    return listShardTableIds().stream().filter(id -> !id.isEmpty()).toList();
+  }
+
+  /** Returns the id of each shard's table, which is empty if it is unknown. */
+  List<String> listShardTableIds() {
     return stores.stream()
-        .filter(store -> !store.getTableId().isEmpty())
-        .map(store -> store.getSystemId() + "/" + store.getTableId())
+        .map(
+            store ->
+                store.getTableId().isEmpty() ? "" : store.getSystemId() + "/" + store.getTableId())
         .toList();
   }
 
@@ -280,7 +286,7 @@ public final class SinkClaims {
     stores.set(findShardIndex(range), store);
   }
 
-  private int findShardIndex(VnodeRange range) {
+  int findShardIndex(VnodeRange range) {
     int index = 0;
     while (!allVnodes.getPart(index, stores.size()).contains(range.start())) {
       index++;

@@ -274,7 +274,7 @@ public final class SinkState {
             || !RowOptions.haveSameEffect(spec, next);
     // The progress of these is in the cluster or in the table itself, and they only append.
     if (changesRows && !spec.getConsumer() && !spec.getCoordinated()) {
-      optionHistory.recordChange(spec, next, job, claims.listTableIds(), commandNumber);
+      optionHistory.recordChange(spec, next, job, claims, commandNumber);
     }
   }
 
@@ -282,7 +282,7 @@ public final class SinkState {
   @StateMachineOnly
   public void inheritOptions(JobSpec job, SinkState replaced, long commandNumber) {
     if (!spec.getCoordinated() && !RowOptions.haveSameEffect(replaced.spec, spec)) {
-      optionHistory.recordChange(replaced.spec, spec, job, claims.listTableIds(), commandNumber);
+      optionHistory.recordChange(replaced.spec, spec, job, claims, commandNumber);
     }
   }
 
