@@ -3,8 +3,11 @@ package io.epochlog.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.ClaimReport;
+import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
@@ -27,5 +30,21 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
     ExpectedFailure.assertFailsWith(
         "but was: 0",
         () -> assertThat(getSink().getAdoption().getReplayPermitCount()).isEqualTo(1));
+  }
+
+  @Test
+  void stopsAStoreWithRowsOfCheckpointsThatWereLostBeforeTheFinalization() {
+    raiseFeatureLevel(FeatureLevel.V0_4);
+    applyCommand(Command.newBuilder().setAcceptMetadataLoss(1_000_000));
+    startWriters();
+    commitEpoch();
+    ClaimReport claim = ClaimReport.newBuilder().addNextSequences(ROWS_PER_EPOCH).build();
+
+    ClaimVerdict verdict =
+        new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), claim).getVerdict();
+
+    ExpectedFailure.assertFailsWith(
+        "but was: ACCEPTED",
+        () -> assertThat(verdict.getVerdictCase()).isEqualTo(ClaimVerdict.VerdictCase.STOP_REASON));
   }
 }

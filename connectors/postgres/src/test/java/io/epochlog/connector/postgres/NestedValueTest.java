@@ -101,7 +101,9 @@ final class NestedValueTest extends PostgresFixture {
           .addRow(0, 2, exact)
           .commitRows();
 
-      assertThat(queryColumn(server, "SELECT value::text FROM events"))
+      assertThat(
+              queryColumn(
+                  server, "SELECT value::text FROM events, set_config('timezone', 'UTC', false)"))
           .containsExactly(expectedText);
       assertThat(queryColumn(server, "SELECT _seq FROM rejected")).containsExactly("0");
     }
