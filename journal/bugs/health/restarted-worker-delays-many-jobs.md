@@ -11,9 +11,9 @@
 | Longest checkpoint after the return, ms | Restarts |
 |---|---|
 | Before | 3,379; 3,981 |
-| After | 389; 418 |
+| After | 389; 418; 454; 308; 392 |
 
-Each worker had its own core. The stop itself still restarts all writers at once, which took up to 1,618 ms.
+Each worker had its own core. The stop itself still restarts all writers at once, which took up to 2,524 ms.
 
 **Cost.** 500 jobs need about 20 s to use a returning worker. Up to 32 jobs move as before.
 
