@@ -4,8 +4,10 @@
 
 **Cause.** Each transaction of such a sink locks the table. A task paced its writes inside the transaction, and the tasks that waited for the lock kept only 100 ms of their shares.
 
-**Fix.** A task with combined changes waits for the tokens of the whole transaction, and then writes it at full speed. Any task also keeps up to 4 s of tokens while it has rows and waits for the sink. That covers transactions of single rows, whose size after a filter is unknown at their start, and sinks that are serialized after a deadlock. The tester's sink then caught up within 20 s.
+**Fix.** A task with combined groups of that kind waits for the tokens of the whole transaction, and then writes it at full speed. Any task also keeps up to 4 s of tokens while it has rows and waits for the sink. That covers transactions of single rows, whose size after a filter is unknown at their start, and sinks that are serialized after a deadlock. The tester's sink then caught up within 20 s.
 
-**Cost.** Combined changes reach the server in bursts of one transaction. After a slow call, a task may write 4 s of its share at once. The mean rate keeps to the limit.
+**A regression.** At first every combining sink waited in advance. An independent model tester of the fix then saw a plain `upsert` sink write up to 17,499 rows in one second under a limit of 1,000, because a transaction has at least one vnode. Sinks without the lock pace their writes again.
+
+**Cost.** Such groups reach the server in bursts of one transaction. After a slow call, a task may write 4 s of its share at once. The mean rate keeps to the limit.
 
 **Test.** `SinkRateLimitTest`

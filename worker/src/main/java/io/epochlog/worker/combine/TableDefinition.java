@@ -50,7 +50,8 @@ public final class TableDefinition {
             .anyMatch(index -> schema.getColumn(index).type().isVariableWidth());
   }
 
-  boolean spansVnodes() {
+  /** See {@link Aggregation#spansVnodes}. */
+  public boolean spansVnodes() {
     return rule instanceof Aggregation aggregation && aggregation.spansVnodes();
   }
 

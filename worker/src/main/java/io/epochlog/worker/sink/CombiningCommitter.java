@@ -299,17 +299,23 @@ final class CombiningCommitter implements Committer {
       scheduleAdvance(0);
       return;
     }
-    rateLimiter.startAccumulation(selection.countChanges());
+    rateLimiter.startAccumulation(countPrepaidChanges(selection));
     Throttled throttled =
         new Throttled(sink, selection, getBacklog().countTables() > selection.tables().size());
     state = throttled;
     startWritingWhenAllowed(throttled);
   }
 
-  /** An open transaction may hold the lock of the whole table, so it never waits for the rate. */
+  /**
+   * Groups that span vnodes lock the whole table, so their transaction never waits for the rate.
+   */
+  private long countPrepaidChanges(CombinedBacklog.Selection selection) {
+    return definition.spansVnodes() ? selection.countChanges() : 0;
+  }
+
   private void startWritingWhenAllowed(Throttled throttled) {
     CombinedBacklog.Selection selection = throttled.selection();
-    long delayNanos = rateLimiter.computeDelayNanos(selection.countChanges());
+    long delayNanos = rateLimiter.computeDelayNanos(countPrepaidChanges(selection));
     if (delayNanos > 0) {
       scheduleAdvance(delayNanos);
       return;
@@ -325,17 +331,23 @@ final class CombiningCommitter implements Committer {
   }
 
   private void continueTransaction(SinkCaller sink, Transaction transaction) {
+    boolean isPaced = !definition.spansVnodes();
+    long delayNanos = isPaced ? rateLimiter.computeDelayNanos() : 0;
     if (!transaction.changes().hasChanges()) {
       handleCall(
           sink,
           transaction,
           sink.commitRows(transaction.selection().updates()),
           _ -> finishCommit(sink, transaction));
+    } else if (delayNanos > 0) {
+      scheduleAdvance(delayNanos);
     } else {
       ChangeReader changes = transaction.changes();
       long previousCount = changes.getReturnedCount();
       long maxChangeCount =
-          Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8);
+          Math.min(
+              Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8),
+              isPaced ? rateLimiter.getBurstRowCount() : Long.MAX_VALUE);
       handleCall(
           sink,
           transaction,

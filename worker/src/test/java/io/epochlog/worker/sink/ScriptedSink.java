@@ -1,5 +1,6 @@
 package io.epochlog.worker.sink;
 
+import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.MemoryDemand;
@@ -64,6 +65,10 @@ final class ScriptedSink implements Sink {
   long peakBatchBytes;
   int writeCount;
   boolean combining;
+
+  /** Combines groups that span vnodes, whose merged changes have no position to check. */
+  boolean spansVnodes;
+
   boolean refusingChanges;
   boolean requiringEveryRow;
   Duration changeDuration = Duration.ZERO;
@@ -107,6 +112,10 @@ final class ScriptedSink implements Sink {
 
   @Override
   public Optional<CombiningRule> getCombiningRule() {
+    if (spansVnodes) {
+      Aggregation sums = Aggregation.createIncrement(ScriptedLog.SCHEMA, index -> index == 0);
+      return Optional.of(new Aggregation(sums.columns(), true));
+    }
     return combining ? Optional.of(new CombiningRule.Increment(Set.of(0))) : Optional.empty();
   }
 
@@ -275,7 +284,7 @@ final class ScriptedSink implements Sink {
       }
       if (acceptsGap && writtenSequences.isEmpty()) {
         writtenSum = 0;
-      } else if (!updatedSequences.equals(writtenSequences) || writtenSum != 0) {
+      } else if ((!spansVnodes && !updatedSequences.equals(writtenSequences)) || writtenSum != 0) {
         violations.add("wrote " + writtenSequences + " and committed " + updatedSequences);
       }
       commitCount++;

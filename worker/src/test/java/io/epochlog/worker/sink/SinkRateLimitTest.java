@@ -14,8 +14,24 @@ class SinkRateLimitTest extends SinkTaskFixture {
   }
 
   @Test
-  void waitsForTheRateBeforeATransactionOfCombinedChanges() {
+  void pacesTheCombinedChangesOfALargeTable() {
     sink.combining = true;
+    log.keyCount = 1_000_000;
+    log.commitEpochs(20, 50);
+    startSinkTask();
+
+    for (int second = 0; second < 30; second++) {
+      long previousCount = sink.writtenChangeCount;
+      runForSeconds(1);
+      assertThat(sink.writtenChangeCount - previousCount).isLessThan(500);
+    }
+
+    assertThat(sink.writtenChangeCount).isBetween(2000L, 3020L);
+  }
+
+  @Test
+  void waitsForTheRateBeforeATransactionOfGroupsThatSpanVnodes() {
+    sink.spansVnodes = true;
     log.keyCount = 1_000_000;
     log.commitEpochs(20, 50);
     startSinkTask();
