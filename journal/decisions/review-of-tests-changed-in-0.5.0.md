@@ -31,11 +31,12 @@ An independent model reviewer read these changes (`ef07d24c..89b5695b`) and ran 
 
 ## Second review
 
-An independent model reviewer read these changes (`51a9f90c..c9749ebd`) and ran nothing.
+An independent model reviewer read these changes (`51a9f90c..98cd452d`) and ran nothing.
 
 | Test, invariant or model | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
 |---|---|---|---|---|
-| `UnfinalizedIssuesTest` | The expected failure of a loss that is accepted before the finalization became `MetadataLossTest.acceptsALossOnlyAfterTheFinalization`. | **LESS STRICT**, narrowly | A leader of 0.4.0 still accepts the loss without the logs' ends, so a sink with lost rows passes its claim. The manual says so, but no test does. | Restore the expected failure unchanged. |
+| `SinkRateLimitTest` (added and changed within this range), `ScriptedSink` | Only groups that span vnodes must wait for the rate before their transaction. Other combined changes must be paced. The sink checks only the sum of such groups. | **LESS STRICT** than its first version, by a design decision | A rate-limited transaction of combined keys holds their row locks while it waits. | None without a change of the product. |
+| `UnfinalizedIssuesTest` | The expected failure of a loss that is accepted before the finalization was deleted, although a leader of 0.4.0 still accepts one. `3e8d8468` restored it. | Unchanged | None. | |
 | `ConsumerIT`, `EncryptionIT` | The input lasts 200 s instead of at most 30 s, which also changes the seed's later draws. `ConsumerIT` raises its final rate in proportion, and requires every fault round. | Stricter | None: the faults, timeouts and exact comparisons are unchanged. | |
 | `BacklogCapIT` | Lowers the cap only once the backlog is below half of it. | As strict | None: the wait precedes the outage, and the bounds and rate are unchanged. | |
 | `PredecessorRestoreIT`, Valkey's `OwnershipTest` and `ServerFaultTest`, `PostgresSessionTest` | Expected failures became assertions. New cases require the refusal during a restart, and keep the expected failure of a restored sum. | Stricter | None. | |
@@ -47,13 +48,15 @@ An independent model reviewer read these changes (`51a9f90c..c9749ebd`) and ran 
 | Planted fault `ignore-checkpoint-fingerprint` | Also disables the count of verified commands, which detects the same rollbacks. | As strict, for a changed product | None, but no planted fault removes only the fingerprint. | |
 | Three other planted faults | They follow moved code. `resume-moved-range-at-truncation` patched a method that was no longer called. | As strict or stricter | None. | |
 | The raft simulation | A new scenario delays heartbeats. The delay is zero in the others, which keep their seeds and deadlines. | As strict | None. | |
-| `RewindAcrossChangesIT`, `BlobMaintenanceTest`, `HandoverTest`, `PartitionHistoryTest`, `BatchDecoderTest`, `KafkaCluster`, `PostgresServer` and the other fixtures | Signatures, extracted methods, a wait for any sink, more listeners, and `pg_restore --if-exists`. | As strict | None. | |
+| `RewindAcrossChangesIT`, `BlobMaintenanceTest`, `HandoverTest`, `PartitionHistoryTest`, `BatchDecoderTest`, `KafkaCluster`, `PostgresServer`, `RenamedTargetContract` and the other fixtures | Signatures, extracted methods, a wait for any sink, more listeners, and `pg_restore --if-exists`. | As strict | None. | |
 
-### Tests that can fail without a bug
+### Tests that could fail without a bug
 
-- `PredecessorRestoreIT.cancelAfterFirstPrepare`: if a writer's first cut is still in staging at the cancellation, the coordinator discards the prepared checkpoint, and the list of locations is empty.
-- `SourceWatermarkIT`: a cancelled job can count its last row after the next test has reset the static counters.
-- `NestedValueTest`: the `timestamptz[]` case needs a JVM in UTC.
+The review found three, and read their fixes in `b2f423c1` and `3e8d8468`:
+
+- `PredecessorRestoreIT` found no prepared checkpoint if the cancellation preceded the staging of a cut. It now repeats the job.
+- In `SourceWatermarkIT`, a cancelled job could change the next test's counters. It now waits for the job's end.
+- `NestedValueTest` needed a JVM in UTC. It now sets the session's time zone.
 
 ### The first review's less strict rows
 
