@@ -8,7 +8,7 @@ An edit between the first and the last KiB of the saved lines was recorded as a 
 
 **Cost.** A CRC of each byte read; not measured. A correction, or a move to a worker whose copy has another time, reads the saved lines once more. File offsets have format version 3, which earlier releases refuse. A file that an earlier release began keeps only the old checksum.
 
-**A restored modification time.** An edit of the middle that set the time back was still missed. The offset now also depends on the inode's change time, which no program can set. So a `chmod`, or a move to a worker with its own copy, reads the saved lines again even if the copy has kept the time; that is not measured. Test: `GrowingFileTest.stopsAtAnEditThatRestoresTheModificationTime`.
+**A restored modification time.** An edit of the middle that sets the time back is still missed. 61219049 also saved the inode's change time, and was reverted: an independent model tester showed that a `chmod` then reopens a finished file, whose header no longer parses after a change of `delimiter`, and the job never finishes. A `touch` does that in 0.4.0 too, so `SplitReader.openAtOffset` must first keep a verified file finished. Expected failure: `GrowingFileTest.stopsAtAnEditThatRestoresTheModificationTime`.
 
 **A writer that has the file open.** The argument below overlooked that the kernel knows it: Linux refuses a read lease on a file that is open for writing. A last CSV record without a line break now stops its file until the writer closes it. That costs four system calls for such a file, and works only on a local file system, for the file's owner or with `CAP_LEASE`. A file that ends in a line break does not wait, since programs keep complete files open.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The name of the states' hash identifies the column, so the index is ignored.
 
-**A renamed column.** An independent model tester of that fix replaced `revision` by `revision AS version`, and late rows won again. The filter now also reads the field and the states of each name under which a predecessor on that prefix stored the same column of the log.
+**A renamed column.** An independent model tester of that fix replaced `revision` by `revision AS version`, and late rows won again. The filter now also reads the field and the states of each name under which a predecessor on that prefix stored the same column of the log. Another tester renamed it back after a delete, and the first name's outdated state won; without a hash, a state that says that the key exists is now passed over.
 
 **Cost.** Two more pipelined `HGET` for each key and former name; not measured.
 

@@ -156,7 +156,7 @@ final class FileIdentity {
       return version.sizeBytes() < offset.fileSizeBytes();
     }
     if (version.sizeBytes() != offset.fileSizeBytes()
-        || !version.hasTimeDigest(offset.timeDigest())) {
+        || version.getModifiedNanos() != offset.modifiedNanos()) {
       return !hasSavedInput(file, options, offset.position());
     }
     // In another encoding the fingerprint costs a pass over the file.

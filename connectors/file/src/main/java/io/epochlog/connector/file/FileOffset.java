@@ -12,7 +12,7 @@ import java.nio.charset.StandardCharsets;
  * @param fileSizeBytes the file's size when it was read, or {@link #UNKNOWN_SIZE}
  * @param rejected whether the next record was rejected, so that the file is expected to change
  * @param conventions the {@link FileConventions} by which the rows before it were read
- * @param timeDigest that of the {@link FileVersion} that had the input before it
+ * @param modifiedNanos the modification time at which the file had the input before it
  */
 record FileOffset(
     Position position,
@@ -20,7 +20,7 @@ record FileOffset(
     long fileSizeBytes,
     boolean rejected,
     int conventions,
-    long timeDigest) {
+    long modifiedNanos) {
   static final long UNKNOWN_SIZE = -1;
 
   private static final FileOffset START =
@@ -75,27 +75,27 @@ record FileOffset(
     }
     boolean hasDigest = version == FORMAT_VERSION;
     long digest = hasDigest ? bytes.getLong(VERSION_2_BYTES) : Position.UNKNOWN_DIGEST;
-    long timeDigest = hasDigest ? bytes.getLong(VERSION_2_BYTES + Long.BYTES) : 0;
+    long modifiedNanos = hasDigest ? bytes.getLong(VERSION_2_BYTES + Long.BYTES) : 0;
     Position position = new Position(bytes.getLong(), bytes.getLong(), bytes.getInt(), digest);
     boolean finished = bytes.get() != 0;
     return isVersion1
         // Version 1 does not record a rejection, so the file may be awaiting a correction.
         ? new FileOffset(position, finished, UNKNOWN_SIZE, /* rejected= */ !finished, 0, 0)
         : new FileOffset(
-            position, finished, bytes.getLong(), bytes.get() != 0, bytes.get(), timeDigest);
+            position, finished, bytes.getLong(), bytes.get() != 0, bytes.get(), modifiedNanos);
   }
 
   ByteString encode() {
     ByteBuffer bytes = ByteBuffer.allocate(ENCODED_BYTES).put(FORMAT_VERSION);
     bytes.putLong(position.byteCount).putLong(position.lineCount).putInt(position.fingerprint);
     bytes.put((byte) (finished ? 1 : 0)).putLong(fileSizeBytes).put((byte) (rejected ? 1 : 0));
-    bytes.put((byte) conventions).putLong(position.digest).putLong(timeDigest);
+    bytes.put((byte) conventions).putLong(position.digest).putLong(modifiedNanos);
     return ByteString.copyFrom(bytes.flip());
   }
 
   /** Returns this offset in a file that has been opened with {@code sizeBytes}. */
   FileOffset withFileSize(long sizeBytes) {
-    return new FileOffset(position, false, sizeBytes, false, conventions, timeDigest);
+    return new FileOffset(position, false, sizeBytes, false, conventions, modifiedNanos);
   }
 
   /** Version 1 has no size. That of a finished UTF-8 file with rows is its position. */
@@ -104,20 +104,22 @@ record FileOffset(
             && fileSizeBytes == UNKNOWN_SIZE
             && position.byteCount > 0
             && encoding.equals(StandardCharsets.UTF_8)
-        ? new FileOffset(position, true, position.byteCount, rejected, conventions, timeDigest)
+        ? new FileOffset(position, true, position.byteCount, rejected, conventions, modifiedNanos)
         : this;
   }
 
   FileOffset withRejection() {
-    return new FileOffset(position, finished, fileSizeBytes, true, conventions, timeDigest);
+    return new FileOffset(position, finished, fileSizeBytes, true, conventions, modifiedNanos);
   }
 
-  FileOffset withTimeDigest(long digest) {
-    return new FileOffset(position, finished, fileSizeBytes, rejected, conventions, digest);
+  FileOffset withModifiedNanos(long nanos) {
+    return new FileOffset(position, finished, fileSizeBytes, rejected, conventions, nanos);
   }
 
   /** Returns whether {@code version} of the file must be read again to know its saved input. */
   boolean needsVerification(FileVersion version) {
-    return position.byteCount > 0 && position.hasDigest() && !version.hasTimeDigest(timeDigest);
+    return position.byteCount > 0
+        && position.hasDigest()
+        && version.getModifiedNanos() != modifiedNanos;
   }
 }

@@ -99,7 +99,7 @@ final class ScanCheckpoints {
         .putUnencodedChars(schema.columns().toString())
         .putInt(FileConventions.getFlag(subject))
         .putLong(offset.fileSizeBytes())
-        .putLong(offset.timeDigest())
+        .putLong(offset.modifiedNanos())
         .hash()
         .asLong();
   }

@@ -193,7 +193,7 @@ final class SplitReader {
             && version.sizeBytes() == offset.fileSizeBytes()
             && FileIdentity.hasSavedInput(file, options, offset.position());
     if (isIntact) {
-      setOffset(offset.withTimeDigest(requireNonNull(version).getTimeDigest()));
+      setOffset(offset.withModifiedNanos(requireNonNull(version).getModifiedNanos()));
     }
     return isIntact;
   }
@@ -231,7 +231,7 @@ final class SplitReader {
       FileVersion version = requireNonNull(lines.getVersion());
       if (lines.verifyPrefix(offset.position(), MAX_VERIFIED_BYTES_PER_POLL)) {
         checkpoints.clearScans();
-        setOffset(offset.withTimeDigest(version.getTimeDigest()));
+        setOffset(offset.withModifiedNanos(version.getModifiedNanos()));
         closeFile();
         openAtOffset();
       } else {
@@ -266,7 +266,7 @@ final class SplitReader {
     setOffset(
         offset
             .withFileSize(sizeBytes)
-            .withTimeDigest(version == null ? 0 : version.getTimeDigest()));
+            .withModifiedNanos(version == null ? 0 : version.getModifiedNanos()));
   }
 
   private Outcome readRecords(
@@ -331,7 +331,12 @@ final class SplitReader {
       Position position = hasRows ? lines.getPosition() : Position.START;
       setOffset(
           new FileOffset(
-              position, finished, offset.fileSizeBytes(), false, savedFlags, offset.timeDigest()));
+              position,
+              finished,
+              offset.fileSizeBytes(),
+              false,
+              savedFlags,
+              offset.modifiedNanos()));
     }
   }
 

@@ -152,7 +152,7 @@ record VersionFilter(
     return versions;
   }
 
-  /** Takes the name with the highest version in the hash, or else the newest one with a state. */
+  /** Takes the name with the highest version in the hash, or else the newest one with a delete. */
   private KeyHistory selectHistory(List<StoredVersion> versions, ByteString logTag)
       throws SinkException {
     ByteString state = ByteString.EMPTY;
@@ -160,7 +160,7 @@ record VersionFilter(
     for (StoredVersion stored : versions) {
       BigDecimal version = stored.field.get() == null ? null : parseVersion(stored.field.get());
       if (visibleVersion == null
-          ? version != null || state.isEmpty()
+          ? version != null || state.isEmpty() || (isUpsert(state) && !stored.state.get().isEmpty())
           : version != null && version.compareTo(visibleVersion) > 0) {
         state = stored.state.get();
         visibleVersion = version;
@@ -170,6 +170,11 @@ record VersionFilter(
     return state.startsWith(logTag)
         ? verifyHistory(history, visibleVersion)
         : adoptHistory(history, visibleVersion);
+  }
+
+  private boolean isUpsert(ByteString state) throws SinkException {
+    KeyChange newest = decodeState(options, state).findNewest();
+    return newest != null && newest.kind() == KeyChange.Kind.UPSERT;
   }
 
   private KeyHistory verifyHistory(KeyHistory history, @Nullable BigDecimal visibleVersion)

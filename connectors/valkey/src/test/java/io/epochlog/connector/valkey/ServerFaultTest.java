@@ -134,6 +134,20 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @Test
+  void stopsAtADeletedSumWhoseHashAnotherWriterHasCreatedAgain() throws Exception {
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 1).commitRows();
+    Jedis client = openClient();
+    client.del("card:a");
+    client.hset("card:a", "owner", "other");
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "a", 2)::commitRows));
+    assertThat(client.hget("card:a", "v0")).isEqualTo("2");
+  }
+
+  @Test
   void continuesAKeyThatAnotherSinkHasDeleted() throws Exception {
     SinkDriver sums = openSumDriver();
     sums.addRow(0, "a", 1).commitRows();

@@ -88,6 +88,12 @@ class SuccessionTest extends ValkeyFixture {
     assertThat(List.of("a", "b"))
         .map(key -> openClient().hget("card:" + key, "renamed"))
         .containsOnly("11");
+
+    driver.addChange(Operation.DELETE, 0, "a", 20).commitRows();
+    job.replaceSink(createVersionedOptions(), ReplacementKind.REPLACED);
+    job.allowReplay();
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 15).commitRows();
+    assertThat(openClient().exists("card:a")).as("under the former name again").isFalse();
   }
 
   @Test
