@@ -10,7 +10,7 @@
 
 **Rejected.** Turning the row into a `DELETE` in the generator, whose buffer of 4,096 retractions can overflow while the second half is in another channel. An operator before the shuffle would be exact, but changes the ids of other operators, and so breaks savepoints.
 
-**Limit.** A filter directly on a changelog source still needs the option. So does a join with an insert-only table, as an independent model tester showed: the operators that the sink sees do not state a source's row kinds.
+**Limit.** A filter directly on a changelog source still needs the option. So does a join with an insert-only table, as an independent model tester showed: the operators that the sink sees do not state a source's row kinds. The expected failure is `SqlSinkIT.filteredAggregationDeletesKeysBehindAJoinWithInserts`.
 
 **Cost.** None.
 

@@ -3,20 +3,26 @@ package io.epochlog.connector.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.EnvironmentSettings;
 import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.Schema;
+import org.apache.flink.table.api.TableResult;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
+import org.apache.flink.util.function.SerializableSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -36,6 +42,8 @@ class SqlSinkIT {
       "query: 'SELECT id, sum(total) AS total FROM log GROUP BY id'";
 
   /** Groups 0 and 1 end at 34 rows, and group 2 at 33. */
+  private static final AtomicLong IDLE_INDEX = new AtomicLong();
+
   private static final String COUNTS =
       "SELECT MOD(f0, CAST(3 AS BIGINT)) AS id, COUNT(*) AS total FROM events GROUP BY MOD(f0, CAST(3 AS BIGINT))";
 
@@ -96,6 +104,26 @@ class SqlSinkIT {
     createTable(KEYED_COLUMNS, "").executeSql("INSERT INTO totals " + query).await();
 
     assertTable(2033L);
+  }
+
+  @Test
+  void filteredAggregationDeletesKeysBehindAJoinWithInserts() throws Exception {
+    configuration.setString("restart-strategy.type", "none");
+    submitJob(UPSERT);
+    StreamTableEnvironment tables = createTable(KEYED_COLUMNS, "", () -> IDLE_INDEX.get());
+    IDLE_INDEX.set(99);
+    TableResult result =
+        tables.executeSql(
+            "INSERT INTO totals SELECT * FROM (%s HAVING COUNT(*) < 34) WHERE id IN (SELECT f0 FROM events)"
+                .formatted(COUNTS));
+    // The join must have emitted each key before its count reaches 34.
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(() -> fixture.queryValues(jobName, "SELECT id FROM totals").size() == 3);
+    IDLE_INDEX.set(Long.MAX_VALUE);
+
+    ExpectedFailure.assertFailsWith("an UPDATE_BEFORE has had no later record", result::await);
   }
 
   /** A source may stall between the halves of an update. */
@@ -249,13 +277,18 @@ class SqlSinkIT {
   }
 
   private StreamTableEnvironment createTable(String columns, String options) {
+    return createTable(columns, options, () -> Long.MAX_VALUE);
+  }
+
+  private StreamTableEnvironment createTable(
+      String columns, String options, SerializableSupplier<Long> idleIndex) {
     StreamExecutionEnvironment environment =
         StreamExecutionEnvironment.createLocalEnvironment(configuration);
     StreamTableEnvironment tables =
         StreamTableEnvironment.create(
             environment,
             EnvironmentSettings.newInstance().withConfiguration(configuration).build());
-    tables.createTemporaryView("events", IndexSource.addSource(environment, 101, Long.MAX_VALUE));
+    tables.createTemporaryView("events", IndexSource.addSource(environment, 101, idleIndex));
     tables.executeSql(
         "CREATE TABLE totals (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)"
             .formatted(columns, fixture.getConfigFile(), jobName, options));
