@@ -38,6 +38,20 @@ bin/epochlog bench --duration 15s --outage 15s --json --actors 400 --rate 200000
 
 One run of each commit missed the gate of 4 s, and so has no figures. In all other runs the checkpoints rose from 20 ms to about 400 ms after the first phase, as they do when this machine's disk slows down under sustained writes; the disk itself was not measured. The CPU time has not risen. Both catch-ups of `96990b2d` were slower than both of 0.4.0, which two such runs can neither confirm nor exclude.
 
+So `3e8d8468` was timed with half the rate, at which the checkpoints stayed fast:
+
+```sh
+bin/epochlog bench --duration 5s --outage 20s --json --actors 400 --rate 1000000
+```
+
+| Figure | 0.4.0 | `3e8d8468` |
+|---|---|---|
+| Catch-up of about 22 million rows, s | 2.46, 2.50, 2.56 | 2.56, 2.79, 2.49 |
+| Product's CPU, ns for each row | 3,437, 3,569, 3,126 | 3,579, 3,574, 3,092 |
+| Longest checkpoint, ms | 101, 34, 28 | 50, 37, 26 |
+
+All six runs passed the gate. The median catch-up is 2% longer and the median CPU time 4% higher, which three runs do not resolve.
+
 ## Not measured
 
-Saturation, the Kafka and Valkey sinks, versioned upserts, Flink, consumers, and the fixes after `96990b2d`.
+Saturation, the Kafka and Valkey sinks, the SQL sinks' request before their first transaction, versioned upserts, Flink, consumers, and the fixes after `3e8d8468`.
