@@ -21,6 +21,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A dead letter's content is durable before its record is passed](decisions/dead-letter-backups.md)
 - [A foreign key makes dead letters only if the user lists it](decisions/declared-foreign-keys.md)
 - [Degraded coordinators](decisions/degraded-coordinators.md)
+- [Dividing a limit by demand](decisions/demand-shares.md)
 - [Disk budget](decisions/disk-budget.md)
 - [A dry run prepares the sink's tables and rolls back](decisions/dry-run-of-sinks.md)
 - [Blocks are encrypted by section, with keys derived from a random salt](decisions/encryption-at-rest.md)
@@ -144,6 +145,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A replacement by the command line of 0.3.0 inherited the progress of another query](bugs/administration/old-replacement-inherits-query.md)
 - [Three commands gave a wrong error, or failed too late](bugs/administration/operator-command-errors.md)
 - [`job update` with an outdated file sent a moved shard back](bugs/administration/outdated-job-file-moves-shard.md)
+- [The runbook's password change did not work](bugs/administration/password-change-needs-restart.md)
 - [A password with a slash in a URL was stored and shown](bugs/administration/password-with-slash-in-url.md)
 - [`sink pause` returned while the target was open](bugs/administration/pause-returns-early.md)
 - [A pending `--allow-replay`, or a missing record, exempted later input](bugs/administration/permit-covers-later-input.md)
@@ -155,6 +157,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The replay guard did not know jobs that were dropped under 0.1.0, renamed tables or other clusters](bugs/administration/replay-guard-unknown-writer.md)
 - [Sharding after the start of vnode offsets stored keys twice](bugs/administration/reshard-after-finalization.md)
 - [Sharding after a partition increase stored keys twice](bugs/administration/reshard-after-partition-increase.md)
+- [Sharding is refused for a partition increase before all rows of the table](bugs/administration/reshard-refused-after-earlier-increase.md)
 - [A rewind lowered the counter `sink_committed_rows_total`](bugs/administration/rewind-lowers-row-counter.md)
 - [A second job ignored the first one's vnode offsets](bugs/administration/second-job-misses-vnode-offsets.md)
 - [A new sink got epochs that were saved during its check](bugs/administration/sink-add-races-checkpoint.md)
@@ -207,10 +210,12 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [After an accepted loss, an embedded writer at the cap hung without an error](bugs/consensus/accepted-loss-hangs-embedded-writer.md)
 - [A change of leader exceeded 3 s at scale](bugs/consensus/change-of-leader-at-scale.md)
 - [Closing the Raft log could deadlock](bugs/consensus/close-of-raft-log-deadlocks.md)
+- [A leader kill took up to 5 s beside a follower that had just restarted](bugs/consensus/cold-follower-delays-failover.md)
 - [A keyed sink committed combined rows of lost checkpoints](bugs/consensus/combined-rows-outlive-accepted-loss.md)
 - [A clean restart beside a member with a hung disk stopped the cluster](bugs/consensus/departure-goes-to-hung-member.md)
 - [A deposed leader logged that checkpoints were lost](bugs/consensus/deposed-leader-logs-a-loss.md)
 - [After `force-join` no job ran, and the error's remedy deleted the backlog](bugs/consensus/force-join-leaves-cluster-stopped.md)
+- [A new leader gave up because it "reaches 0 workers"](bugs/consensus/held-heartbeats-count-as-unreached.md)
 - [A leader with lost checkpoints confirmed commits and fed consumers](bugs/consensus/hold-missed-writers-and-consumers.md)
 - [A Raft entry above one packet waits on links that drop large packets (open)](bugs/consensus/large-entry-blocks-raft.md)
 - [A leader that was cut from one of three blob nodes never handed over](bugs/consensus/leader-cut-from-one-of-three.md)
@@ -221,6 +226,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Partial views moved the leadership back and forth](bugs/consensus/partial-views-move-the-leadership.md)
 - [A consumer's position in lost checkpoints skipped saved rows](bugs/consensus/position-in-lost-checkpoints.md)
 - [A rollback of the coordinators went unnoticed after a change of leader](bugs/consensus/rollback-overtakes-its-evidence.md)
+- [A rolled-back leader fenced a sink against the current metadata](bugs/consensus/rolled-back-leader-fences-sink.md)
 - [A sink that was ahead of an accepted loss resumed by itself](bugs/consensus/sink-resumes-after-accepted-loss.md)
 - [One survey kept a lossy leader in office](bugs/consensus/survey-keeps-lossy-leader.md)
 - [Two waits that safety requires](bugs/consensus/waits-beside-a-majority.md)
@@ -267,6 +273,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A second cluster loaded moved files again](bugs/file/moved-file-repeats-other-cluster.md)
 - [An update from another directory added unchecked files](bugs/file/moved-job-file-skips-key-check.md)
 - [Defaults silently decided ambiguous dates, numbers and nulls](bugs/file/silent-file-defaults.md)
+- [After the upgrade, a file job refused every further file](bugs/file/upgraded-job-refuses-files.md)
 
 ## bugs/flink
 
@@ -274,6 +281,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A `PRIMARY KEY` that was added at a restore made a grouped sink count each key twice](bugs/flink/added-primary-key-doubles-sums.md)
 - [With watermark alignment, the source never read the rest of a finished job](bugs/flink/aligned-source-never-ends.md)
 - [A Flink batch job commits twice after a failover](bugs/flink/batch-failover-commits-twice.md)
+- [A job without a checkpoint directory was refused after its cancellation](bugs/flink/cancelled-job-is-refused.md)
 - [An engine's checkpoint that exceeds its disk share stops the job](bugs/flink/checkpoint-exceeds-disk-share.md)
 - [Closed writers keep their direct memory](bugs/flink/closed-writers-keep-memory.md)
 - [A filter in the consumer's query left stale rows in a table in `upsert` mode](bugs/flink/consumer-filter-keeps-stale-rows.md)
@@ -290,6 +298,8 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A key with a London time failed its Flink job when summer time began](bugs/flink/flink-summer-time-key.md)
 - [A restore within an update committed wrong rows after two fields of a `Tuple` were swapped](bugs/flink/flink-swapped-tuple-fields.md)
 - [A Flink job keyed by a window's start failed at 2,097,152 keys](bugs/flink/flink-timestamp-key-limit.md)
+- [A SQL query with `HAVING` failed beside an upsert sink](bugs/flink/having-fails-beside-upsert-sink.md)
+- [After a task manager's crash, an idle source completed no checkpoint](bugs/flink/held-grant-blocks-checkpoints.md)
 - [With an idle timeout, windows still lost the rows of a catch-up](bugs/flink/idle-source-loses-window-rows.md)
 - [The end of a Flink input turns an update into a delete](bugs/flink/input-ends-within-update.md)
 - [The SQL sink wrote a part of a rejected `json` value to Flink's logs](bugs/flink/invalid-json-value-is-logged.md)
@@ -315,6 +325,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [With a state TTL, the SQL sink dropped a Top-N's delete](bugs/flink/top-n-with-ttl-keeps-deleted-row.md)
 - [An upsert sink that is added within an update deletes the key](bugs/flink/upsert-sink-added-within-update.md)
 - [A table in `upsert` mode could not have a watermark](bugs/flink/upsert-watermark-fails-job.md)
+- [The Flink source emitted no watermark after a restore](bugs/flink/watermark-stops-after-restore.md)
 - [Flink's event-time windows lost rows after a catch-up](bugs/flink/windows-lose-rows-after-catch-up.md)
 - [Writers miss an added upsert sink](bugs/flink/writers-miss-added-sink.md)
 
@@ -335,6 +346,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Short hexadecimal bytes were read as base64](bugs/formats/debezium-short-hex-bytes.md)
 - [A column named like the key made each delete invalid](bugs/formats/debezium-similar-column.md)
 - [Debezium's TOAST placeholder overwrote real values](bugs/formats/debezium-toast-placeholder.md)
+- [An Avro value within the nesting limit overflowed the stack](bugs/formats/deep-avro-overflows-stack.md)
 - [A JSON key that is data reached the status](bugs/formats/json-key-in-error.md)
 - [Valid Protobuf schemas were rejected or misread](bugs/formats/protobuf-schemas.md)
 - [Raised versions lost their order across partitions](bugs/formats/raised-versions-delete-live-rows.md)
@@ -342,11 +354,14 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 ## bugs/health
 
+- [A busy new leader excluded healthy workers](bugs/health/busy-leader-excludes-workers.md)
+- [A failing worker returned after one probe while a job caught up](bugs/health/catch-up-readmits-failing-worker.md)
 - [A dead process's delayed heartbeat displaced its successor at a new leader](bugs/health/dead-process-displaces-worker.md)
 - [A failed baseline probe kept a new worker out](bugs/health/failed-baseline-blocks-new-worker.md)
 - [CPU contention that passed from worker to worker excluded each in turn](bugs/health/passing-contention-excludes-workers.md)
 - [Three seeds missed the deadline for avoiding a degraded node](bugs/health/rare-late-avoidance.md)
 - [A failing worker cost more than two rollbacks in ten minutes](bugs/health/repeated-rollbacks.md)
+- [A restarted worker got 500 jobs at once](bugs/health/restarted-worker-delays-many-jobs.md)
 - [A worker with a slow processor was excluded late](bugs/health/slow-processor-excluded-late.md)
 - [Writers and lanes without a peer stayed on workers that were cut from the blob nodes](bugs/health/work-stays-on-half-connected-worker.md)
 
@@ -431,14 +446,16 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Dead letters kept revoked credentials for three minutes](bugs/kafka/password-change-stalls-partitions.md)
 - [Idle topics throttled a busy one](bugs/kafka/quiet-topics-throttle-busy-topic.md)
 - [A Kafka quota counted as an outage](bugs/kafka/quota-counts-as-outage.md)
-- [Idle partitions kept their part of a source's rate limit (open)](bugs/kafka/rate-limit-starves-busy-partition.md)
+- [Idle partitions kept their part of a source's rate limit](bugs/kafka/rate-limit-starves-busy-partition.md)
 - [An added column bypassed the check for moved keys](bugs/kafka/rejected-records-escape-key-check.md)
 - [A late sink got rows that were not saved under its requirements](bugs/kafka/sink-add-after-growth.md)
 - [A Kafka sink in mode append moved keys at a reconnection](bugs/kafka/sink-append-moves-keys.md)
 - [A Kafka sink under a read quota did not resume](bugs/kafka/sink-claim-exceeds-timeout.md)
+- [A lost commit marker let the next abort discard committed records](bugs/kafka/sink-commit-marker-lost.md)
 - [A Kafka sink never resumed after a long outage](bugs/kafka/sink-fencing-never-ends.md)
 - [A Kafka sink's status named no cause of a timeout](bugs/kafka/sink-hides-cause-of-timeout.md)
 - [An omitted marker stopped a Kafka sink for good](bugs/kafka/sink-omitted-marker-stops.md)
+- [A Kafka sink doubled records after its progress topic had lost its end](bugs/kafka/sink-progress-loses-records.md)
 - [An omitted marker in the progress topic made the Kafka sink retry forever](bugs/kafka/sink-progress-marker.md)
 - [A busy Kafka sink did not notice a new progress topic](bugs/kafka/sink-progress-topic-recreated.md)
 - [The replay guard missed an ended Kafka sink behind another broker](bugs/kafka/sink-replay-guard-other-broker.md)
@@ -462,7 +479,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [What a plug-in can still do to its worker](bugs/log/connector-isolation-limits.md)
 - [A source that announced input falsely was polled without limit](bugs/log/false-input-announcements.md)
 - [After a TRUNCATE, a job with fewer vnodes than its predecessor dropped reloaded rows](bugs/log/fewer-vnodes-hides-reloaded-rows.md)
-- [A job with a hot split was backpressured far below its cap (open)](bugs/log/hot-split-throttled-below-cap.md)
+- [A job with a hot split was backpressured far below its cap](bugs/log/hot-split-throttled-below-cap.md)
 - [A hot vnode was not always isolated](bugs/log/hot-vnode-not-isolated.md)
 - [A few hung calls kept their sink from connecting again, with a stale error](bugs/log/hung-calls-lock-out-sink.md)
 - [An epoch with over 33 MiB of indexes in one blob could not be read](bugs/log/index-read-exceeds-limit.md)
@@ -480,13 +497,16 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A simulated reader took a position of its successor](bugs/log/simulated-reader-takes-successors-position.md)
 - [A simulated slow write outlasted the faults](bugs/log/simulated-write-outlasts-faults.md)
 - [Five failing seeds were errors of the checkers](bugs/log/simulator-checker-errors.md)
+- [A sink that was ahead resumed after a restore of the whole cluster](bugs/log/sink-resumes-after-cluster-restore.md)
 - [A leader's slow clock exempted the backlog from the read limit](bugs/log/slow-clock-bypasses-read-limit.md)
+- [A shard that was down took the sink's rate limit](bugs/log/stopped-shard-takes-rate-limit.md)
 - [A connection reset in the TLS handshake closed a writer](bugs/log/tls-reset-closes-writer.md)
 - [A deposed leader's answer started a writer twice in one generation](bugs/log/writer-starts-twice.md)
 
 ## bugs/queries
 
 - [With a query, rows from before `job add-column` became dead letters](bugs/queries/added-column-makes-dead-letters.md)
+- [The documented backfill repeated dead letters](bugs/queries/backfill-repeats-dead-letters.md)
 - [`retractions: check` passed an `UPDATE_BEFORE` that had only a key](bugs/queries/bare-update-before.md)
 - [Two blank lines in a query gave a syntax error](bugs/queries/blank-lines-end-a-query.md)
 - [Two comparisons of a `date` column differed from PostgreSQL](bugs/queries/date-comparison-keeps-offset.md)
@@ -510,6 +530,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Ending a sink protected only 60 s of a longer retention](bugs/retention/removal-cuts-long-retention.md)
 - [`job drop` and `sink remove` discarded retained rows without a flag](bugs/retention/removal-then-failover.md)
 - [A replacement hid that only the table was restored](bugs/retention/replacement-hides-table-restore.md)
+- [A replay doubled the rows of a former table that the restore had kept](bugs/retention/replay-into-unrestored-table.md)
 - [A replay overwrites the rows of a table's next writer](bugs/retention/replay-overwrites-next-writer.md)
 - [`sink add --from` refused retained epochs after a restart of the writers](bugs/retention/replay-refused-after-restart.md)
 - [One idle vnode made `sink add` refuse every earlier epoch](bugs/retention/replay-refused-at-idle-vnodes.md)
@@ -565,6 +586,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`job wait` succeeded between two generations although a host was unreachable](bugs/sql/job-wait-between-generations.md)
 - [Combining lost a key's last array before the JSON text `null`](bugs/sql/json-null-hides-last-array.md)
 - [Four ways past the check for a key in two partitions](bugs/sql/key-check-gaps.md)
+- [The check of key order starts without the positions of earlier rows](bugs/sql/key-check-starts-without-positions.md)
 - [A sink took the key table of another table of its table's name](bugs/sql/key-table-of-replaced-table.md)
 - [A missing partition or a late parent row made dead letters of valid rows](bugs/sql/late-parent-makes-dead-letters.md)
 - [A later job hid a moved key, or stopped the first job falsely](bugs/sql/later-job-hides-moved-key.md)
@@ -574,10 +596,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Array elements and text forms were rounded without a rejection](bugs/sql/nested-values-are-rounded.md)
 - [A new job brought a deleted key back at an older version](bugs/sql/new-job-restores-deleted-key.md)
 - [A new leader restarted the tasks of a lightly loaded PostgreSQL sink](bugs/sql/new-leader-widens-narrow-sink.md)
+- [New sinks filled their server before they had their shares](bugs/sql/new-sinks-fill-their-server.md)
 - [A grouped sink waited for a partition that it did not write](bugs/sql/null-groups-lock-every-partition.md)
 - [Two clusters loaded one file into a partition and into its parent](bugs/sql/partition-and-parent-race.md)
 - [Behind PgBouncer, the sinks counted their released sessions as other clients](bugs/sql/pooled-sessions-shrink-quota.md)
 - [The connection probe asked a standby](bugs/sql/probe-asks-standby.md)
+- [A grouped sink stopped at its own table under a publication of all tables](bugs/sql/publication-stops-grouped-sink.md)
+- [Sink tasks waited for their rate while they held the table's lock](bugs/sql/rate-limit-waits-under-table-lock.md)
 - [Several kinds of rejected row were neither named nor dead-lettered](bugs/sql/rejected-row-not-isolated.md)
 - [A removed sink was never fenced in its target](bugs/sql/removed-sink-not-fenced.md)
 - [`sink add --replace` brought deleted keys back, or stored keys twice](bugs/sql/replace-breaks-keyed-table.md)
@@ -586,6 +611,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A replacement on a copy of its table brought deleted keys back](bugs/sql/replacement-on-copied-table.md)
 - [`sink add --replace` removed a working sink for one that stopped at once](bugs/sql/replacement-stops-at-missing-column.md)
 - [A dump and restore ended the stop after a data-only restore](bugs/sql/restore-ends-truncation-stop.md)
+- [A rightly empty table stopped a rewind, and the error's advice doubled rows](bugs/sql/restored-progress-stops-empty-table.md)
 - [The runbook's restore emptied a job's tables for good](bugs/sql/rewind-accepts-truncated-table.md)
 - [Sinks of roles with a `CONNECTION LIMIT` filled the server](bugs/sql/role-limits-fill-server.md)
 - [Rows that are restored without their progress go unnoticed](bugs/sql/rows-restored-without-progress.md)
@@ -595,7 +621,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A fault of a sequence made every valid row a dead letter](bugs/sql/sequence-makes-dead-letters.md)
 - [Two jobs with overlapping shards started on empty tables](bugs/sql/shard-lists-on-empty-tables.md)
 - [Two jobs listed overlapping shards](bugs/sql/shard-lists-that-overlap.md)
-- [A new sharded sink opens many connections (open)](bugs/sql/sharded-sink-connection-storm.md)
+- [A new sharded sink opened many connections](bugs/sql/sharded-sink-connection-storm.md)
 - [The log released rows that only a former primary had](bugs/sql/silent-host-releases-rows.md)
 - [Ten sinks take all connections of a server](bugs/sql/sinks-exhaust-server-connections.md)
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
@@ -621,14 +647,17 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 - [`PipelineModelIT` waited for rows that could not come](bugs/tests/fault-threshold-after-start.md)
 - [`ReplayModelIT` took a released epoch for a released row](bugs/tests/idle-vnode-releases-epoch.md)
+- [Two fault tests needed their faults to end within 30 s](bugs/tests/input-ends-before-the-faults.md)
 - [`AddColumnIT` compared two different backlogs](bugs/tests/job-backlog-of-two-sinks.md)
 - [The planted fault for uncommitted rows no longer compiled](bugs/tests/planted-fault-does-not-compile.md)
 
 ## bugs/valkey
 
 - [One Valkey sink deleted or missed another's internal counts](bugs/valkey/counts-dropped.md)
+- [A hash that another client deleted or expired restarted its sums](bugs/valkey/deleted-hash-restarts-sum.md)
 - [One large vnode exhausted the heap of a Valkey sink's worker](bugs/valkey/hot-vnode-heap.md)
 - [The model tests had no fault within a commit](bugs/valkey/model-has-no-fault-within-a-commit.md)
+- [A dropped job's query stopped a versioned sink on its prefix](bugs/valkey/other-jobs-query-stops-sink.md)
 - [A Valkey replacement with another column list forgot the versions](bugs/valkey/replacement-forgets-versions.md)
 - [A Valkey replacement did not notice the loss of its predecessor's rows](bugs/valkey/replacement-hides-loss.md)
 - [A Valkey replacement on a new server stopped if a sink task claimed late](bugs/valkey/replacement-late-claim.md)

@@ -179,6 +179,11 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
       addSink(options);
     }
 
+    /** Gives the present sink a predecessor of a job that the catalog does not have. */
+    public void addPredecessor(ConnectorOptions options, ReplacementKind kind) {
+      replacedSinks.add(new PredecessorSink(new SinkId(UUID.randomUUID()), options, kind));
+    }
+
     /** Removes the present sink. */
     public void removeSink() {
       replacedSinks.clear();

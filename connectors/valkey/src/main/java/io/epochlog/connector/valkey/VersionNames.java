@@ -36,7 +36,9 @@ final class VersionNames {
     Set<String> names = new LinkedHashSet<>(List.of(ownName));
     for (PredecessorSink predecessor : claim.predecessors()) {
       ConnectorSpec sink = predecessor.options().toSpec();
+      // The query of another job refers to the columns of its own log.
       if (value.isPresent()
+          && predecessor.kind().isSameJob()
           && predecessor
               .options()
               .getString("key_prefix", "")

@@ -140,6 +140,20 @@ class SuccessionTest extends ValkeyFixture {
   }
 
   @Test
+  void resolvesNoQueryOfAnotherJobAgainstItsOwnSchema() throws Exception {
+    QueryPlan.Builder widerPlan = QueryPlan.newBuilder().addKey("id");
+    widerPlan.addColumnsBuilder().setName("id").getValueBuilder().setColumnIndex(0);
+    widerPlan.addColumnsBuilder().setName("v0").getValueBuilder().setColumnIndex(4);
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createVersionedOptions());
+    job.addPredecessor(
+        createVersionedOptions().withQuery(widerPlan.build()), ReplacementKind.OTHER_SCHEMA);
+
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 9).addRow(0, "a", 5).commitRows();
+
+    assertThat(openClient().hget("card:a", "v0")).isEqualTo("9");
+  }
+
+  @Test
   void takesNoRowOfItsOtherSinkTaskForOneOfADroppedJob() throws Exception {
     FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createUpsertOptions());
     claimVnodes(dropped.createDriver(0)).addRow(0, "a", 1).commitRows();
