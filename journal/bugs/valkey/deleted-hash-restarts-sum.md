@@ -10,6 +10,8 @@
 
 An independent model tester also showed that a deleted hash goes unnoticed if another sink of the prefix creates it again first, because the list does not say whose fields existed. No fix was tried. Expected failure: `stopsAtADeletedSumWhoseHashAnotherWriterHasCreatedAgain`.
 
+That tester also followed the error's advice, and got 0 for a sum of only nulls, because the key's internal counts remained. The error now names their hash too, and says to remove the list of missing keys (`SuccessionTest.namesTheCountsOfADeletedHashInItsAdvice`).
+
 **Cost.** For scripts of 128 keys with a count and a sum, on a busy machine, three alternating runs of 128,000 keys: a new key took 6.1 to 7.2 µs in the server instead of 4.8 to 5.3, and an existing one 4.4 to 5.8 µs instead of 5.6 to 5.7. The list takes one hash field for each key.
 
 **Test.** `ServerFaultTest.stopsAtASumThatAnotherClientHasDeletedOrExpired`, `continuesAKeyThatAnotherSinkHasDeleted`, `recordsNoKeyBeforeTheFinalization`

@@ -180,9 +180,13 @@ if #missing_keys > 0 then
   -- An error must not contain a value of a row.
   local report_key = 'epochlog:missing-' .. sub(created_key, #'epochlog:' + 1)
   for _, key in ipairs(missing_keys) do try_call('HSET', report_key, key, '') end
+  local acceptance = format('HDEL %s KEY for each, or UNLINK that hash for all', created_key)
+  if has_counts then
+    acceptance = format('%s, and HDEL %s KEY for each', acceptance, counts_key)
+  end
   return redis.error_reply(format('REJECTED another client has deleted or expired hashes with '
     .. 'aggregates, which HKEYS %s lists. Write their values again; or, to aggregate only later '
-    .. 'rows, run HDEL %s KEY for each, or UNLINK that hash for all', report_key, created_key))
+    .. 'rows, run %s. Then run UNLINK %s', report_key, acceptance, report_key))
 end
 
 -- A sink that empties a hash removes its entry.

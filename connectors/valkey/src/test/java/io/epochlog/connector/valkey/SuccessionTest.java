@@ -3,6 +3,7 @@ package io.epochlog.connector.valkey;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ReplacementKind;
@@ -24,6 +25,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -207,6 +210,23 @@ class SuccessionTest extends ValkeyFixture {
 
     assertThat(openClient().hget("card:x\\:y", "total")).isEqualTo("0");
     assertThat(openClient().hget("card:x:1", "total")).isNull();
+  }
+
+  @Test
+  void namesTheCountsOfADeletedHashInItsAdvice() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    SinkDriver driver = openDriver(createSums(schema), schema);
+    driver.addRow(0, "a", 100, 1, 1).commitRows();
+    Jedis client = openClient();
+    client.del("card:a");
+
+    String message = catchThrowable(driver.addRow(0, "a", null, 1, 0)::commitRows).getMessage();
+    Matcher deletions = Pattern.compile("HDEL (\\S+) KEY").matcher(message);
+    deletions.results().forEach(deletion -> client.hdel(deletion.group(1), "card:a"));
+    openDriver(createSums(schema), schema).addRow(0, "a", null, 1, 0).commitRows();
+
+    assertThat(client.hget("card:a", "total")).isNull();
+    assertThat(message).contains("UNLINK epochlog:missing-keys");
   }
 
   @Test
