@@ -547,6 +547,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Short disks released the default retention](bugs/retention/short-disks-release-default-retention.md)
 - [The simulator expected no gap after a restore that a late commit had undone](bugs/retention/simulated-gap-after-unnoticed-restore.md)
 - [`sink add --from TIME` skipped a checkpoint across a change of leader](bugs/retention/start-time-skips-untimed-checkpoint.md)
+- [A pending `--trust-target` took a sink back to the primary of a later failover](bugs/retention/trusted-rewind-returns-to-former-primary.md)
 - [An update of a Valkey key prefix stopped the sink](bugs/retention/valkey-prefix-update-hangs.md)
 - [The simulator's exceptions for rewinds were too wide](bugs/retention/wide-rewind-exceptions.md)
 - [Draining a live third zone released a long retention](bugs/retention/zone-drain-releases-retention.md)

@@ -162,6 +162,22 @@ class MetadataLossTest {
     assertThat(coordinator.getJob().getLastError()).contains("holds blob 999", "force-join");
   }
 
+  @Test
+  void namesTheUncheckedNodesForWhichASinkWaits() {
+    List.of("blob-1", "blob-2", "blob-3").forEach(coordinator::stopNode);
+    coordinator.restartLeadership();
+    coordinator.stopNode("worker-0");
+    coordinator.runFor(Duration.ofSeconds(15));
+
+    String error = coordinator.getJob().getSinks(0).getLastError();
+
+    assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
+    assertFailsWith(
+        "the sink's error is []",
+        () ->
+            assertThat(error).withFailMessage("the sink's error is [%s]", error).contains("blob"));
+  }
+
   /** A claim of that generation would fence the sink tasks of the restored, current metadata. */
   @Test
   void startsNoSinkGenerationWhileThreeUncheckedNodesMayKnowOfALoss() {

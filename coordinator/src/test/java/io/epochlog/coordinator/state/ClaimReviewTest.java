@@ -39,6 +39,17 @@ class ClaimReviewTest extends StateMachineFixture {
   }
 
   @Test
+  void trustsNoFormerPrimaryOfAFailoverThatFollowsTheRewind() {
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(1).setTrustTarget(true));
+    claimVnodes(STANDBY, 400);
+
+    assertThat(claimVnodes(PRIMARY, 400).getRetryReason()).contains("timeline 1", "timeline 2");
+
+    requestRewind(RewindSinkRequest.newBuilder().setRewindNumber(2).setTrustTarget(true));
+    assertThat(claimVnodes(PRIMARY, 400).hasAccepted()).isTrue();
+  }
+
+  @Test
   void rewindsOnAHigherTimelineAndThenRefusesTheLowerOne() {
     Truncate.Builder delayed = createTruncation(SINK_ID).setGeneration(getReaderGeneration());
     claimVnodes(STANDBY, 350);

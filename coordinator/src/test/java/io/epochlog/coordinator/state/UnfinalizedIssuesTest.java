@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
@@ -16,6 +17,47 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
   @Override
   FeatureLevel getInitialFeatureLevel() {
     return FeatureLevel.V0_3;
+  }
+
+  @Test
+  void trustsNoFormerPrimaryOfAFailoverBeforeTheFinalization() {
+    raiseFeatureLevel(FeatureLevel.V0_4);
+    recordClaim(1);
+    Command.Builder rewind = Command.newBuilder();
+    rewind
+        .getRewindSinkBuilder()
+        .setJobName("job")
+        .setSinkName(SINK_ID)
+        .setRewindNumber(1)
+        .setTrustTarget(true);
+    applyCommand(rewind);
+    recordClaim(2);
+
+    ClaimVerdict verdict =
+        new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), createClaim(1)).getVerdict();
+
+    ExpectedFailure.assertFailsWith(
+        "but was: ACCEPTED",
+        () ->
+            assertThat(verdict.getVerdictCase()).isEqualTo(ClaimVerdict.VerdictCase.RETRY_REASON));
+  }
+
+  private void recordClaim(int timeline) {
+    Command.Builder command = Command.newBuilder();
+    command
+        .getRecordClaimBuilder()
+        .setLogId(LOG_ID)
+        .setSinkId(SINK_ID)
+        .setGeneration(getReaderGeneration())
+        .setVnodes(VnodeRanges.toMessage(getLog().getAllVnodes()))
+        .setClaim(createClaim(timeline));
+    applyCommand(command);
+  }
+
+  private static ClaimReport createClaim(int timeline) {
+    ClaimReport.Builder claim = ClaimReport.newBuilder().addNextSequences(0);
+    claim.getStoreBuilder().setSystemId("7").setTimeline(timeline);
+    return claim.build();
   }
 
   @Test

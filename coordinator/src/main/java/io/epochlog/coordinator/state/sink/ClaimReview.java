@@ -101,6 +101,9 @@ public final class ClaimReview {
 
   void applyClaim() {
     if (isFailover()) {
+      if (level.isAtLeast(FeatureLevel.V0_5)) {
+        claims.recordPromotion(vnodes);
+      }
       // A standby with the sink's progress has the primary's table ids. Other ids show a restore,
       // which the failover does not explain, so the recorded ones stay for the next claim.
       boolean mayPrecedeTables = claim.getProgressMissing() || sink.getCommittedRowCount() == 0;
@@ -160,7 +163,7 @@ public final class ClaimReview {
     }
     if (isSameSystem()
         && found.getTimeline() < recorded.getTimeline()
-        && !rewind.getTrustTarget()) {
+        && !claims.mayReturnToFormerPrimary(vnodes)) {
       return result
           .setRetryReason(
               ("the target is on timeline %d, but a standby has replaced it with timeline %d; connect"

@@ -33,6 +33,9 @@ public final class SinkClaims {
   /** These vnodes count as unclaimed only until {@link #lastRewind} is replaced. */
   private final BitSet trusted;
 
+  /** The shards with a failover that the sender of {@link #lastRewind} cannot have known of. */
+  private final BitSet shardsPromotedSinceRewind;
+
   /**
    * For each vnode, where the log ended when a loss of checkpoints was accepted or a claim was
    * ahead, or {@code Long.MAX_VALUE} once a claim has been accepted since. A store beyond it holds
@@ -51,6 +54,7 @@ public final class SinkClaims {
     rewinding = BitSet.valueOf(stored.getRewindingVnodes().toByteArray());
     unchecked = BitSet.valueOf(stored.getUncheckedVnodes().toByteArray());
     trusted = BitSet.valueOf(stored.getTrustedVnodes().toByteArray());
+    shardsPromotedSinceRewind = BitSet.valueOf(stored.getShardsPromotedSinceRewind().toByteArray());
     sequenceLimits = Longs.toArray(stored.getSequenceLimitsList());
     allVnodes = new VnodeRange(0, stored.getTruncation().getEpochsCount());
     stores = new ArrayList<>(stored.getStoresList());
@@ -68,6 +72,7 @@ public final class SinkClaims {
         .setRewindingVnodes(ByteString.copyFrom(rewinding.toByteArray()))
         .setUncheckedVnodes(ByteString.copyFrom(unchecked.toByteArray()))
         .setTrustedVnodes(ByteString.copyFrom(trusted.toByteArray()))
+        .setShardsPromotedSinceRewind(ByteString.copyFrom(shardsPromotedSinceRewind.toByteArray()))
         .addAllSequenceLimits(Longs.asList(sequenceLimits))
         .addAllStores(stores)
         .setLastRewind(lastRewind);
@@ -190,6 +195,17 @@ public final class SinkClaims {
         : RewindSinkRequest.getDefaultInstance();
   }
 
+  /** Returns whether the pending rewind lets {@code range} return to a former primary. */
+  boolean mayReturnToFormerPrimary(VnodeRange range) {
+    return getPendingRewind(range).getTrustTarget()
+        && !shardsPromotedSinceRewind.get(findShardIndex(range));
+  }
+
+  /** Keeps the pending rewind from returning the shard of {@code range} to its former primary. */
+  void recordPromotion(VnodeRange range) {
+    shardsPromotedSinceRewind.set(findShardIndex(range));
+  }
+
   /** Returns the recorded store of the shard that holds {@code range}. */
   public StoreIdentityMessage getStore(VnodeRange range) {
     return stores.get(findShardIndex(range));
@@ -228,6 +244,7 @@ public final class SinkClaims {
       VnodeRange shard = allVnodes.getPart(index, stores.size());
       trusted.set(shard.start(), shard.end(), request.getTrustTarget() && isFlagged(index));
     }
+    shardsPromotedSinceRewind.clear();
     trusted.and(claimed);
     claimed.andNot(trusted);
     if (!replacesTrust) {

@@ -1,0 +1,13 @@
+# A pending `--trust-target` took a sink back to the primary of a later failover
+
+**Found by** a search over new seeds of the scenario `rewinds` (81100024), as a stop without a loss.
+
+**Symptom.** The operator rewound with `--trust-target`, for missing progress. A standby was promoted before every sink task had claimed. A later task reached the former primary and was accepted there, so the sink left the promoted server and delivered rows to the old one.
+
+**Cause.** The flag also permits a return to a lower timeline, and stays pending for each vnode until its claim. It thus covered a failover that its sender could not have known of. Since one task of a shard claims first, the others claim later, which had made that more likely.
+
+**Fix.** From feature level 0.5, the state machine records the shards that have failed over since the last rewind. Their lower timelines are refused until the command is repeated. The flag still covers missing progress.
+
+**Cost.** One more field in a sink's record. Below level 0.5 the bug remains, as in 0.4.0.
+
+**Test.** `ClaimReviewTest.trustsNoFormerPrimaryOfAFailoverThatFollowsTheRewind`; the expected failure `UnfinalizedIssuesTest.trustsNoFormerPrimaryOfAFailoverBeforeTheFinalization`.
