@@ -646,6 +646,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 ## bugs/tests
 
+- [A test blocked the database before every sink task had claimed](bugs/tests/commit-precedes-other-claims.md)
 - [`PipelineModelIT` waited for rows that could not come](bugs/tests/fault-threshold-after-start.md)
 - [`ReplayModelIT` took a released epoch for a released row](bugs/tests/idle-vnode-releases-epoch.md)
 - [Two fault tests needed their faults to end within 30 s](bugs/tests/input-ends-before-the-faults.md)
