@@ -96,6 +96,7 @@ class EncryptionIT {
     String source = "{type: file, path: input.jsonl, format: jsonl, rows_per_second: 1500}";
     cluster.runCommand("job", "submit", writeJob(JOB_NAME, source, false));
     cluster.waitForJob("a row is delivered", job -> job.getSinks(0).getCommittedRows() > 0);
+    cluster.waitForClaims();
     cluster.runCommand("sink", "pause", JOB_NAME, "warehouse");
     postgres.executeSql(
         "CREATE TABLE saved_events AS TABLE events; CREATE TABLE saved_progress AS TABLE epochlog_progress");

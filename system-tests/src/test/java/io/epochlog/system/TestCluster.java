@@ -165,6 +165,11 @@ public final class TestCluster implements BeforeEachCallback, AfterEachCallback 
                 .anyMatch(node -> node.getId().equals(nodeId) && node.getState().equals(state)));
   }
 
+  /** Waits for every task of the first sink, because one can commit before the others claim. */
+  public void waitForClaims() {
+    waitForJob("a claim of each sink task", job -> !job.getSinks(0).getState().equals("starting"));
+  }
+
   /** Waits until {@code count} more checkpoints have completed. */
   public JobStatus waitForCheckpoints(int count) {
     JobStatus job = waitForJob("a status", _ -> true);

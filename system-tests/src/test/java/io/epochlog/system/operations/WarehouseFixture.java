@@ -141,9 +141,7 @@ abstract class WarehouseFixture {
   void startJob(String... sinks) throws IOException {
     submitJob(formatJob(SLOW_SOURCE, sinks));
     waitForCommit();
-    // The sink task that claims first can commit before the others have claimed.
-    cluster.waitForJob(
-        "a claim of each sink task", job -> !job.getSinks(0).getState().equals("starting"));
+    cluster.waitForClaims();
   }
 
   /** Waits until the first sink has committed a row that is not saved yet. */
