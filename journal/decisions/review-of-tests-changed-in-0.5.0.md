@@ -69,6 +69,6 @@ The review found three, and read their fixes in `b2f423c1` and `3e8d8468`:
 | `PipelineModelIT` | Tightened: the last quarter of each phase follows the kills. A late kill can still find the processes idle. |
 | `BarriersFollowTheirRows` | Tightened: an end excuses rows only at an epoch's end, after lost commits and an added column. |
 | `SimulatedReader.startSession` | Tightened: the head must cover the epochs that were stored before the request, and the branch records no coverage. |
-| `ReplayModelIT`: start at a time | Partly tightened: the epoch replaces the time only after a leader kill. It does not assert that the time is refused. |
-| `StoreReplicas` | Not tightened. |
+| `ReplayModelIT`: start at a time | Tightened: the epoch replaces the time only after a leader kill, and the time must then be refused. |
+| `StoreReplicas` | Tightened: the exception ends once a leader has answered a read of the restored table. Seed 73100096 and 500 new seeds of `restores` pass. |
 | `EmbeddedCandidateTest` | Not tightened; the expected failure remains. |

@@ -107,6 +107,9 @@ public final class SinksStopOnlyForALoss extends Invariant {
       // That read must end the stop, whether or not the leader replicates a claim for it.
       stopGenerationsBySinkId.remove(request.getPollCommitTask().getSinkTask().getSinkId());
     }
+    if (!response.hasError() && request.getPollCommitTask().hasProgress()) {
+      recordAnsweredRead(request.getPollCommitTask());
+    }
     for (int index = 0; index < response.getReportSinkTasks().getSinkTasksCount(); index++) {
       SinkTaskId sinkTask = request.getReportSinkTasks().getSinkTasks(index).getSinkTask();
       checkStop(
@@ -180,6 +183,15 @@ public final class SinksStopOnlyForALoss extends Invariant {
     } else {
       stopGenerationsBySinkId.remove(claim.getSinkId());
     }
+  }
+
+  private void recordAnsweredRead(PollCommitTaskRequest poll) {
+    SinkTaskId sinkTask = poll.getSinkTask();
+    world
+        .getJob(sinkTask.getLogId())
+        .getSink(sinkTask.getSinkId())
+        .getReplicas()
+        .recordTableRead(poll.getProgress().getRowCount());
   }
 
   private boolean reportsAllCommittedRows(PollCommitTaskRequest poll) {

@@ -138,6 +138,14 @@ public final class StoreReplicas {
     promoteStandby(Optional.of(backups.getLast()));
   }
 
+  /** Notes that a leader has answered a read of the table with {@code rowCount} rows. */
+  public void recordTableRead(long rowCount) {
+    if (lastRestoredBackup != null
+        && lastRestoredBackup.store.tableProgress.rowCount() == rowCount) {
+      lastRestoredBackup = null;
+    }
+  }
+
   /** Shuts the former primary down. */
   public void stopFormerPrimary() {
     formerPrimary = null;

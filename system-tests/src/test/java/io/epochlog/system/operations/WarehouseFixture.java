@@ -141,15 +141,15 @@ abstract class WarehouseFixture {
   void startJob(String... sinks) throws IOException {
     submitJob(formatJob(SLOW_SOURCE, sinks));
     waitForCommit();
-    cluster.waitForClaims();
   }
 
-  /** Waits until the first sink has committed a row that is not saved yet. */
+  /** Waits until the first sink has committed a row that is not saved yet, and for its claims. */
   void waitForCommit() {
     long savedRowCount = cluster.getJob().getSavedRows();
     cluster.waitForJob(
         "a commit of more than " + savedRowCount + " rows",
         job -> job.getSavedRows() - job.getSinks(0).getBacklogRows() > savedRowCount);
+    cluster.waitForClaims();
   }
 
   /** Pauses the job until its first sink has no backlog, and returns the saved row count. */

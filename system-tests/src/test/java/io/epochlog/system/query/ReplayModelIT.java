@@ -66,9 +66,13 @@ class ReplayModelIT {
                 ? positions.getLast()
                 : positions.get(random.nextInt(positions.size()));
         boolean hasKilledLeader = events.indexOf(Event.KILL_LEADER) <= events.indexOf(event);
+        boolean isTimeAmbiguous = hasKilledLeader && isAfterUntimedCheckpoint(start.time);
+        if (isTimeAmbiguous) {
+          assertThatThrownBy(() -> addSink(start.time.toString()))
+              .hasMessageContaining("the leader stopped before it recorded whether epoch");
+        }
         addSink(
-            skippedRowCounts.size() % 2 == 0
-                    || (hasKilledLeader && isAfterUntimedCheckpoint(start.time))
+            skippedRowCounts.size() % 2 == 0 || isTimeAmbiguous
                 ? "epoch:" + start.epoch
                 : start.time.toString());
         skippedRowCounts.add(start.rowCount);

@@ -16,6 +16,7 @@ import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.jobs.JobAdmin;
 import io.epochlog.jobs.jobfile.JobFileParser;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.RewindSinkRequest;
@@ -245,8 +246,12 @@ final class LogFixture implements AutoCloseable {
     admin.dropJob(name, /* discardUndelivered= */ true);
   }
 
+  /** Polls through a restart of the only coordinator, which can outlast one request's timeout. */
   JobStatus waitForJob(String name, Predicate<JobStatus> condition) {
-    return await().atMost(Duration.ofMinutes(2)).until(() -> getJob(name), condition);
+    return await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptionsInstanceOf(RpcException.class)
+        .until(() -> getJob(name), condition);
   }
 
   JobStatus getJob(String name) {
