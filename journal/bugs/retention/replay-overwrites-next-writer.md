@@ -12,16 +12,18 @@ Nothing orders a replay into a former table before the rows of the sink that has
 
 The later sink waits. Before a connection's first transaction, `ReplayOrderCheck` asks the coordinator which sinks have left a table of that name or id while their rows are retained, and where those rows end. It compares that with their progress in its own database, so the result does not depend on which sink notices the loss first. If that progress is unreadable, the coordinator's evidence of a failover or a rewind decides.
 
-The first version waited at any such progress, so a sink in a copy of the database waited for a replay that went to the original; an independent model tester showed it. At another address, the sink now waits only while the other one is paused or has evidence of a loss.
+The first version waited at any such progress, so a sink in a copy of the database waited for a replay that went to the original. The second compared URLs, and waited at another one only while that sink was paused or had evidence of a loss. Independent model testers showed both of its errors: a paused sink blocked a copy, or another role's table of the same name; and with two spellings of one URL, a sink that could not log in was overtaken, so 1,000 keys ended stale. Now the later sink logs in with the other one's options, compares the server's start time, the database and the resolved table, and reads the progress with that role. The comparison of URLs remains for an address that does not answer.
 
-Three other designs were rejected. A stop of the replay does not restore the order. A wait in the claim deadlocks two sinks that have exchanged tables, because a sink learns of its replay from an accepted claim. A wait for the other sink's next accepted claim would let a paused sink block an intact table. A sink that is itself replaying waits only for versions that ended before its own, so waits have no cycle.
+Three other designs were rejected. A stop of the replay alone does not restore the order. A wait in the claim deadlocks two sinks that have exchanged tables, because a sink learns of its replay from an accepted claim. A wait for the other sink's next accepted claim would let a paused sink block an intact table. A sink that is itself replaying waits only for versions that ended before its own, so waits have no cycle.
 
-**Open:** a sink of another cluster. Only the first cluster knows where the rows ended; the database has lost exactly that fact.
+**A sink of another cluster** cannot wait: only the first cluster knows where the rows ended, and the database has lost exactly that fact. So `LaterWriterCheck` runs last in each transaction of a replay into a former table, and stops it if a writer with a later `first_ordinal` has committed. That also covers a sink of the same cluster that did not wait, which records this in `overtaken_sink_ids`. The plain `ordinal` did not serve, because a replay and a restore each write the record again.
 
 ## Cost
 
-One linearizable request to the coordinator before the first transaction of each SQL connection, from feature level 0.5. Not timed.
+One linearizable request to the coordinator before the first transaction of each SQL connection, from feature level 0.5, and one login if the other sink's progress is behind or unreadable. Each commit of a replay into a former table reads the writer records. Not timed.
+
+The records do not show whether two clusters share a key. So a keyed replay also stops beside a later sink of another cluster with other keys, until `sink adopt --allow-replay`.
 
 ## Test
 
-`SqlValidRowContract.waitsForTheReplayOfASinkThatHasLeftTheTable`, `OptionHistoryTest.namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased`, `replayDoesNotWaitForASinkThatHasLeftTheTableLater` and `RewindAcrossChangesIT.laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt`. The expected failure `SqlValidRowContract.waitsForTheReplayOfAnotherClustersSink`.
+`SqlValidRowContract.waitsForTheReplayOfASinkThatHasLeftTheTable`, `OptionHistoryTest.namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased`, `replayDoesNotWaitForASinkThatHasLeftTheTableLater` and `RewindAcrossChangesIT.laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt`. `FormerTableTest`, `SqlValidRowContract.stopsAReplayAfterTheRowsOfAnotherClustersSink` and `stopsAReplayThatALaterSinkHasTakenForThatOfAnotherDatabase`.

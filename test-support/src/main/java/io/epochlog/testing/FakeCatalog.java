@@ -98,6 +98,7 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     private final List<FormerTable.Builder> formerTables = new ArrayList<>();
     private TableAdoption.Builder adoption = TableAdoption.newBuilder();
     private long generation;
+    private boolean isReplaying;
 
     private FakeJob(Schema schema, List<String> splitIds) {
       this.schema = schema;
@@ -167,6 +168,31 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
           .setConnector(options.toSpec());
       formerTables.add(table);
       updateSink(options);
+    }
+
+    /** Assigns the options of the table that the sink has left last, as after a loss of rows. */
+    public void startReplay() {
+      updateSink(new ConnectorOptions(formerTables.getLast().getSpec().getConnector()));
+      isReplaying = true;
+    }
+
+    /** Pauses the sink that has left a table. */
+    public void pauseSink() {
+      formerTables.forEach(table -> table.setPaused(true));
+    }
+
+    /** Requests a rewind of the sink that has left a table. */
+    public void requestRewind() {
+      formerTables.forEach(table -> table.setLossSuspected(true));
+    }
+
+    /** Changes the {@code url} of the sink that has left a table, and so that of its replay. */
+    public void changeUrl(String url) {
+      updateSink(getOptions().withOption("url", url));
+      for (FormerTable.Builder table : formerTables) {
+        ConnectorOptions options = new ConnectorOptions(table.getSpec().getConnector());
+        table.getSpecBuilder().setConnector(options.withOption("url", url).toSpec());
+      }
     }
 
     /** Replaces the present sink. */
@@ -248,7 +274,8 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
               adoption.build(),
               RULES,
               FakeCatalog.this,
-              isRecording);
+              isRecording,
+              isReplaying);
       return new SinkClaim(
           LogId.parse(record.getLogId()),
           getSinkId(),

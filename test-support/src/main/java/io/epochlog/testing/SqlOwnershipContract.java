@@ -531,7 +531,8 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
             .formatted(target, source));
   }
 
-  private static void claimTable(FakeJob job) throws SinkException {
+  /** Claims all vnodes through a new reader, and commits nothing. */
+  protected static void claimTable(FakeJob job) throws SinkException {
     try (SinkDriver driver = job.createDriver(0)) {
       driver.claimVnodes();
     }

@@ -90,7 +90,7 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
 
     assertFailure(SinkException.Kind.RETRYABLE, () -> commitRow(later, 1, 3))
         .contains("epochlog sink rewind job0 warehouse");
-    former.updateSink(upsert);
+    former.startReplay();
     commitRow(former, 1, 2);
     commitRow(later, 1, 3);
 
@@ -111,17 +111,69 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
   }
 
   @Test
-  void waitsForTheReplayOfAnotherClustersSink() throws Exception {
+  void stopsAReplayThatALaterSinkHasTakenForThatOfAnotherDatabase() throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob former = catalog.submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    commitRow(former, 1, 1);
+    former.leaveTable(createOptions("archive"), 2);
+    former.changeUrl(upsert.getString("url") + "_production");
+    commitRow(catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert), 1, 3);
+    former.changeUrl(upsert.getString("url"));
+    former.startReplay();
+
+    assertFailure(REJECTED, () -> commitRow(former, 1, 2)).contains("of job job1");
+    assertThat(queryText("SELECT version FROM events")).containsExactly("3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAReplayAfterTheRowsOfAnotherClustersSink(boolean isReplayRunning) throws Exception {
     ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
     FakeJob former = new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
     commitRow(former, 1, 1);
-    former.leaveTable(createOptions("archive"), 2);
+    former.leaveTable(createOptions("archive"), 3);
+    executeSql("CREATE TABLE archive (id bigint, version bigint, name text)");
+    claimTable(former);
+    former.startReplay();
     FakeJob later = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+    if (!isReplayRunning) {
+      commitRow(later, 1, 3);
+    }
+    try (SinkDriver replay = former.createDriver(0)) {
+      replay.claimVnodes();
+      if (isReplayRunning) {
+        replay.addRow(0, 1, 1, "a").commitRows();
+        commitRow(later, 1, 3);
+      }
 
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to raise a throwable",
-        () -> assertFailure(SinkException.Kind.RETRYABLE, () -> commitRow(later, 1, 3)));
+      assertFailure(REJECTED, replay.addRow(0, 1, 2, "a")::commitRows)
+          .contains("--current-options", "sink adopt job0 warehouse --allow-replay");
+    }
     assertThat(queryText("SELECT version FROM events")).containsExactly("3");
+
+    former.allowReplay();
+    commitRow(former, 2, 2);
+    commitRow(later, 3, 3);
+    commitRow(former, 4, 2);
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void replaysBesideOtherClustersSinksThatAreEarlierOrHaveNoCommit() throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob earlier = new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    commitRow(earlier, 1, 1);
+    FakeJob former = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+    commitRow(former, 2, 1);
+    former.leaveTable(createOptions("archive"), 2);
+    earlier.addSplit("c");
+    commitRow(earlier, 3, 1);
+    claimTable(new FakeCatalog().submitJob(VERSIONED_SCHEMA, "d").addSink(upsert));
+    former.startReplay();
+
+    commitRow(former, 4, 1);
+
+    assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
   }
 
   @Test

@@ -16,6 +16,8 @@ import java.util.Optional;
  *
  * @param splitCount that of the job when the reader was assigned
  * @param isRecording false while the feature level lets a sink only read its target's records
+ * @param isReplayingFormerTable whether {@code sink} names a table that the sink has left, and that
+ *     gets lost rows again
  */
 public record OwnershipContext(
     JobSpec job,
@@ -24,7 +26,8 @@ public record OwnershipContext(
     TableAdoption adoption,
     SharingRules rules,
     Catalog catalog,
-    boolean isRecording) {
+    boolean isRecording,
+    boolean isReplayingFormerTable) {
   /** Blocking access to the cluster's catalog of present and dropped jobs. */
   public interface Catalog {
     /** Returns all jobs, without their splits and source options. */

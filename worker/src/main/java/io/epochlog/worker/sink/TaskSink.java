@@ -177,7 +177,13 @@ final class TaskSink {
             assignment.getAdoption(),
             new SharingRules(connectors),
             new CatalogClient(sinkTask.context(), assignment),
-            FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)));
+            FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4),
+            assignment.hasCurrentConnector()
+                && !new ConnectorOptions(assignment.getCurrentConnector())
+                    .getList("table")
+                    .equals(
+                        new ConnectorOptions(assignment.getSink().getConnector())
+                            .getList("table"))));
   }
 
   /** Called on the executor. */

@@ -89,6 +89,18 @@ record PostgresOptions(
     return urls;
   }
 
+  /** Returns these options with the URLs and the credentials in {@code other}. */
+  PostgresOptions withLogin(ConnectorOptions other) {
+    return new PostgresOptions(
+        parseUrls(other),
+        other.findString("user").orElse(null),
+        other.findSecretVariable("password_env").orElse(null),
+        maxConnections,
+        timeout,
+        lockTimeout,
+        sql);
+  }
+
   Login getLogin(String url) {
     return new Login(url, user, passwordVariable);
   }

@@ -1,6 +1,7 @@
 package io.epochlog.connector.postgres;
 
 import com.google.common.base.Strings;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.PublicCatalog;
 import io.epochlog.connector.sql.ShardReader;
@@ -51,6 +52,16 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
       }
       throw e;
     }
+  }
+
+  @Override
+  public ShardReader createReader(ConnectorOptions sinkOptions) {
+    return new PostgresShardReader(options.withLogin(sinkOptions));
+  }
+
+  @Override
+  public String identifyDatabase(Connection connection) throws SQLException {
+    return PostgresTargets.identifyDatabase(connection);
   }
 
   @Override

@@ -51,9 +51,7 @@ final class PostgresTargets {
     return ids;
   }
 
-  /**
-   * Implements {@link Sink#resolveTargets}. The start time identifies a server under any address.
-   */
+  /** Implements {@link Sink#resolveTargets}. */
   static Set<String> resolveTargets(PostgresOptions options) throws SinkException {
     Set<String> ids = new TreeSet<>();
     for (String url : options.urls()) {
@@ -62,19 +60,24 @@ final class PostgresTargets {
         if (TransactionPrologue.describeTable(connection, table).isEmpty()) {
           table = table.toLowerCase();
         }
-        String sql =
-            "SELECT current_database() || ' of the server that started at ' || extract(epoch FROM pg_postmaster_start_time())";
         ids.add(
             "table %s.%s in database %s"
                 .formatted(
                     table.schema() != null ? table.schema() : findSchema(connection, table),
                     table.name(),
-                    Statements.queryRows(connection, sql, row -> row.getString(1)).getFirst()));
+                    identifyDatabase(connection)));
       } catch (SQLException e) {
         throw new SinkException(SinkException.Kind.RETRYABLE, String.valueOf(e.getMessage()), e);
       }
     }
     return ids;
+  }
+
+  /** The start time identifies a server under any address. */
+  static String identifyDatabase(Connection connection) throws SQLException {
+    String sql =
+        "SELECT current_database() || ' of the server that started at ' || extract(epoch FROM pg_postmaster_start_time())";
+    return Statements.queryRows(connection, sql, row -> row.getString(1)).getFirst();
   }
 
   /** Returns the schema in which a {@code table} without one is found, or would be created. */

@@ -192,6 +192,11 @@ public class ProgressStore {
 
   /** Returns the sink's history, or nothing before its first claim. */
   Optional<History> readHistory() throws SQLException {
+    return readHistory(connection, table, sinkId);
+  }
+
+  static Optional<History> readHistory(Connection connection, TableName table, String sinkId)
+      throws SQLException {
     String sql =
         """
         SELECT min(initial_column_count), max(commit_count)

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
 import java.sql.Connection;
@@ -21,6 +22,12 @@ public interface ShardReader {
     return openConnection(shardIndex)
         .orElseThrow(() -> new SQLException("its database is missing"));
   }
+
+  /** Returns a reader with the addresses and the user of another sink of this type. */
+  ShardReader createReader(ConnectorOptions sinkOptions);
+
+  /** Returns a text that is equal for two open connections only if they reach one database. */
+  String identifyDatabase(Connection connection) throws SQLException;
 
   /** Returns no column if {@code table} is missing. */
   List<TableColumn> describeTable(Connection connection, TableName table) throws SQLException;

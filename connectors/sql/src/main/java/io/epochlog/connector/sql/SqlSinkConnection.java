@@ -55,6 +55,7 @@ public final class SqlSinkConnection implements SinkConnection {
   private boolean hasRecordedStore;
   private @Nullable TableOwnership ownership;
   private @Nullable ReplayOrderCheck pendingOrderCheck;
+  private @Nullable LaterWriterCheck laterWriterCheck;
   private @Nullable ProgressStore progress;
   private @Nullable TargetTable target;
   private @Nullable UpdatePairer updatePairer;
@@ -124,6 +125,7 @@ public final class SqlSinkConnection implements SinkConnection {
       session.verifyCommit();
       progress = store;
       pendingOrderCheck = new ReplayOrderCheck(location, options, claim);
+      laterWriterCheck = LaterWriterCheck.createCheck(location, options, claim).orElse(null);
       return stored;
     } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
@@ -403,6 +405,9 @@ public final class SqlSinkConnection implements SinkConnection {
   private void commitTransaction() throws SQLException, SinkException {
     session.prepareCommit();
     requireNonNull(ownership).checkCommit();
+    if (laterWriterCheck != null) {
+      laterWriterCheck.checkCommit();
+    }
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     requireNonNull(connection).setAutoCommit(true);
     session.verifyCommit();

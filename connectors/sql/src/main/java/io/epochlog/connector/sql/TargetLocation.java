@@ -6,6 +6,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sink's table and its progress table in one shard, each with its schema. Both may be missing.
@@ -16,11 +17,21 @@ record TargetLocation(
 
   static TargetLocation resolveLocation(
       ShardReader reader, Connection connection, SqlSinkOptions options) throws SQLException {
-    TableName table = reader.resolveName(connection, options.table());
+    return resolveLocation(reader, connection, options.table(), options.progressTable());
+  }
+
+  /** Resolves the values of the options {@code table} and {@code progress_table}. */
+  static TargetLocation resolveLocation(
+      ShardReader reader,
+      Connection connection,
+      TableName tableOption,
+      @Nullable TableName progressTableOption)
+      throws SQLException {
+    TableName table = reader.resolveName(connection, tableOption);
     TableName progressTable =
-        options.progressTable() == null
+        progressTableOption == null
             ? new TableName(table.schema(), ProgressStore.DEFAULT_TABLE_NAME)
-            : reader.resolveName(connection, options.progressTable());
+            : reader.resolveName(connection, progressTableOption);
     return new TargetLocation(
         reader,
         connection,
@@ -39,6 +50,10 @@ record TargetLocation(
 
   List<String> listTableIds(TableName name) throws SQLException {
     return reader.listTableIds(connection, name);
+  }
+
+  List<ShardReader.FoundTable> listProgressTables() throws SQLException {
+    return reader.listProgressTables(connection, progressTable);
   }
 
   PublicCatalog getPublicCatalog() {

@@ -3,6 +3,7 @@ package io.epochlog.connector.sqlite;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
@@ -47,6 +48,18 @@ record SqliteShardReader(List<Path> files) implements ShardReader {
     } catch (IOException e) {
       throw new SQLException("cannot create its directory: " + e, e);
     }
+  }
+
+  @Override
+  public ShardReader createReader(ConnectorOptions sinkOptions) {
+    return new SqliteShardReader(SqliteSinkFactory.parseFiles(sinkOptions));
+  }
+
+  /** SQLite resolves symbolic links in the name of a file. */
+  @Override
+  public String identifyDatabase(Connection connection) throws SQLException {
+    return Statements.queryRows(connection, "PRAGMA database_list", row -> row.getString("file"))
+        .getFirst();
   }
 
   @Override

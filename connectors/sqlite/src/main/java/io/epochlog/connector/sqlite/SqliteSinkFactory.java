@@ -77,7 +77,7 @@ public final class SqliteSinkFactory implements SinkFactory {
         .toList();
   }
 
-  private static List<Path> parseFiles(ConnectorOptions options) {
+  static List<Path> parseFiles(ConnectorOptions options) {
     boolean hasPath = !options.getList("path").isEmpty();
     boolean hasUrl = !options.getList("url").isEmpty();
     if (hasPath && hasUrl) {
