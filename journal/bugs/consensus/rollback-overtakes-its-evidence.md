@@ -29,3 +29,19 @@
 **Cost.** Three bytes in each command, and one more value in `checkpoint-mark`. The count is replicated, so it needs feature level 0.5; below that the log index remains the only evidence.
 
 **Test.** `MetadataLossTest.noticesALostCommandAfterTheLogIndexIsOvertaken`.
+
+## A replica was truncated before three nodes were checked
+
+**Found by** the same tester, once.
+
+**Cause.** Checkpoints waited for three blob nodes, but the reply to the first one already carried deletions and truncations. That node may lack the watermark that shows the loss.
+
+**Fix.** They wait for three nodes too.
+
+**Cost.** A new leader with fewer than three running blob nodes frees no space. No row can be written then.
+
+**Test.** `MetadataLossTest.deletesAndTruncatesNothingBeforeThreeNodesAreChecked`.
+
+## The status did not name the wait for those nodes
+
+A sink that gets no task until more blob nodes have been checked now shows them and the remedy. Test: `MetadataLossTest.namesTheUncheckedNodesForWhichASinkWaits`.

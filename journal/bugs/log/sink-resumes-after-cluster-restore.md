@@ -9,3 +9,5 @@
 **Limit.** A claim that comes only after the log has passed the sink, with equal row counts, looks like a commit whose reply was lost. Progress has no checkpoint's identity that could tell them apart. That restore is outside the fault model.
 
 **Tests.** `ClaimReviewTest.keepsAStoreThatWasAheadStoppedAfterTheLogHasPassedIt`. `SinkCommitTest.stopsWhenTheTableHoldsRowsThatTheLogLacks` now has a log of five rows, since its former case stops at the claim; that case is `stopsAtTheClaimWhenTheTableHoldsMoreRowsThanTheWholeLog`.
+
+**Below feature level 0.5,** the leader replicated each such claim, and the members applied it as an accepted one. A model tester of this fix found that by reading. The leader now stops the task without a command. Test: `UnfinalizedIssuesTest.replicatesNoClaimThatIsAheadOfTheLogBeforeTheFinalization`.

@@ -54,7 +54,7 @@ final class AppendService {
    *
    * @throws RpcException if the append is refused
    */
-  CompletableFuture<Void> appendFrames(BlobId id, long offset, ByteBuf frames) {
+  CompletableFuture<Void> appendFrames(BlobId id, long writerToken, long offset, ByteBuf frames) {
     lastAppendNanos = context.loop().getNanoTime();
     verifyRequest(id, offset, frames);
     LocalReplica replica = context.inventory().findReplica(id);
@@ -65,6 +65,11 @@ final class AppendService {
               + id
               + " accepts no appends after a restart, disk failure, repair or deletion;"
               + " use a new blob");
+    }
+    if (replica != null && replica.getWriterToken() != writerToken) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "blob %s has frames of another writer; use a new blob".formatted(id));
     }
     BlobAppender appender = appenders.get(id);
     long durableLength = replica == null ? 0 : replica.getLength();
@@ -83,7 +88,7 @@ final class AppendService {
     }
     int newBytes = (int) (end - acceptedLength);
     admitBytes(id, newBytes);
-    return (appender == null ? createAppender(id) : appender)
+    return (appender == null ? createAppender(id, writerToken) : appender)
         .appendBytes(frames.retainedSlice(frames.writerIndex() - newBytes, newBytes))
         .whenComplete(
             (ignored, failure) -> {
@@ -127,10 +132,11 @@ final class AppendService {
     pendingBytes += byteCount;
   }
 
-  private BlobAppender createAppender(BlobId id) {
+  private BlobAppender createAppender(BlobId id, long writerToken) {
     LocalReplica replica = context.inventory().findReplica(id);
     if (replica == null) {
       replica = new LocalReplica(id, 0, true);
+      replica.setWriterToken(writerToken);
       context.inventory().putReplica(replica);
     }
     BlobAppender appender =

@@ -10,6 +10,7 @@ final class LocalReplica {
   private long length;
   private long damageOffset = INTACT;
   private boolean appendable;
+  private long writerToken;
   private boolean deleting;
 
   LocalReplica(BlobId id, long length, boolean appendable) {
@@ -34,6 +35,15 @@ final class LocalReplica {
 
   boolean isAppendable() {
     return appendable;
+  }
+
+  /** Returns the token of the first append, which matters only while the replica is appendable. */
+  long getWriterToken() {
+    return writerToken;
+  }
+
+  void setWriterToken(long writerToken) {
+    this.writerToken = writerToken;
   }
 
   void refuseAppends() {

@@ -78,6 +78,23 @@ class AppendTest {
     assertThat(disk.getContent(1)).isEqualTo(blob.content());
   }
 
+  /** A restored cluster allocates the id of a surviving writer's standby blob again. */
+  @Test
+  void confirmsNoAppendToTheReplicaOfAnotherWriter() {
+    Replica node = cluster.startServer(disk);
+    cluster.appendFrames(node, blob, 0, 4).join();
+
+    for (int index : new int[] {0, 4}) {
+      CompletableFuture<Void> append =
+          cluster.appendBytes(
+              node, blob.id(), /* writerToken= */ 2, blob.getOffset(index), blob.copyFrames(5, 6));
+      assertThat(assertFailure(append, ErrorCode.FAILED_PRECONDITION)).contains("another writer");
+    }
+
+    cluster.appendFrames(node, blob, 4, 10).join();
+    assertThat(disk.getContent(1)).isEqualTo(blob.content());
+  }
+
   @Test
   void refusesInvalidAppends() {
     Replica node = cluster.startServer(disk);

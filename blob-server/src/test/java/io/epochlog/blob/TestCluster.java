@@ -114,11 +114,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   CompletableFuture<Void> appendBytes(Replica node, long id, long offset, byte[] bytes) {
+    return appendBytes(node, id, /* writerToken= */ 1, offset, bytes);
+  }
+
+  CompletableFuture<Void> appendBytes(Replica node, long id, long writerToken, long offset, byte[] bytes) {
     ByteBuf frames = Unpooled.wrappedBuffer(bytes);
     return callOnLoop(
         () ->
             client
-                .appendFrames(node, new BlobId(id), offset, frames, TIMEOUT)
+                .appendFrames(node, new BlobId(id), writerToken, offset, frames, TIMEOUT)
                 .thenAccept(diskTime -> {}));
   }
 

@@ -39,6 +39,19 @@ class KeyMappingTest extends ExternalRunFixture {
   }
 
   @Test
+  void newRangesNeedABarrierOnlyAfterAnUnprovenMapping() {
+    submitJob(1);
+    commitEpoch(HASHED);
+
+    commitNewRanges(1);
+    assertThat(getLog().getSpec().getOrderBarrierEpochsList()).isEmpty();
+
+    commitEpoch(UNPROVEN);
+    commitNewRanges(0);
+    assertThat(getLog().getSpec().getOrderBarrierEpochsList()).containsExactly(2L, 3L);
+  }
+
+  @Test
   void sinksCheckFromTheFirstUnprovenEpochUntilTheyHaveReleasedTheLast() throws IOException {
     submitJob(1);
     commitEpoch(HASHED);
@@ -338,6 +351,11 @@ class KeyMappingTest extends ExternalRunFixture {
   private void commitEmptyEpoch(KeyMapping mapping) {
     last = prepareAndClose(last.getRunId(), last.toBuilder().setKeyMapping(mapping).build(), 0);
     commitCheckpoint(last);
+  }
+
+  private void commitNewRanges(int rowCount) {
+    last = prepareAndClose(last.getRunId(), last.toBuilder().setKeyMapping(HASHED).build(), rowCount);
+    commitCheckpoint(last.toBuilder().setMayMoveKeys(true).setHasOnlyNewRanges(true).build());
   }
 
   private void checkShardedSink(SinkStart start) {

@@ -169,13 +169,31 @@ class MetadataLossTest {
     coordinator.stopNode("worker-0");
     coordinator.runFor(Duration.ofSeconds(15));
 
-    String error = coordinator.getJob().getSinks(0).getLastError();
-
     assertThat(coordinator.getJob().getSinks(0).getGeneration()).isEqualTo(1);
-    assertFailsWith(
-        "the sink's error is []",
-        () ->
-            assertThat(error).withFailMessage("the sink's error is [%s]", error).contains("blob"));
+    assertThat(coordinator.getJob().getSinks(0).getLastError())
+        .contains("[blob-1, blob-2, blob-3]", "node remove");
+  }
+
+  /** The first node may lack the watermark that shows the loss. */
+  @Test
+  void deletesAndTruncatesNothingBeforeThreeNodesAreChecked() {
+    long unusedId = coordinator.allocateBlob().getBlobId();
+    BlobHeartbeatRequest.Builder heartbeat = coordinator.getHeartbeat(holderId);
+    heartbeat.getReplicasBuilder(0).setLength(200);
+    heartbeat.addReplicasBuilder().setBlobId(unusedId).setLength(100);
+    coordinator.runWithoutHeartbeats(
+        NODE_IDS.stream().filter(nodeId -> !nodeId.equals(holderId)).toList(),
+        () -> {
+          coordinator.restartLeadership();
+          coordinator.runFor(Duration.ofSeconds(40));
+          assertThat(coordinator.getBlobReply(holderId).getTruncationsList()).isEmpty();
+          assertThat(coordinator.getBlobReply(holderId).getDeleteBlobIdsList()).isEmpty();
+        });
+
+    coordinator.runFor(Duration.ofSeconds(5));
+
+    assertThat(coordinator.getBlobReply(holderId).getTruncationsList()).hasSize(1);
+    assertThat(coordinator.getBlobReply(holderId).getDeleteBlobIdsList()).contains(unusedId);
   }
 
   /** A claim of that generation would fence the sink tasks of the restored, current metadata. */

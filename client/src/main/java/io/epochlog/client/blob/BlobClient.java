@@ -57,17 +57,19 @@ public final class BlobClient {
    * Appends may be pipelined and repeated. {@code FAILED_PRECONDITION} means a gap before {@code
    * offset}, or a replica that accepts no more appends.
    *
+   * @param writerToken differs between writers, and is the same in all appends of one blob
    * @param frames whole frames; this call takes one reference
    * @return the duration of the node's last write and fsync
    */
   public CompletableFuture<Duration> appendFrames(
-      Replica replica, BlobId blobId, long offset, ByteBuf frames, Duration timeout) {
+      Replica replica, BlobId blobId, long writerToken, long offset, ByteBuf frames, Duration timeout) {
     Request request =
         Request.newBuilder()
             .setAppendBlob(
                 AppendBlobRequest.newBuilder()
                     .setBlobId(blobId.value())
                     .setOffset(offset)
+                    .setWriterToken(writerToken)
                     .setNodeId(replica.getNodeId()))
             .build();
     return endpoint

@@ -82,6 +82,7 @@ public final class Checkpoint {
         message.toBuilder()
             .clearSegments()
             .clearEndsRun()
+            .clearHasOnlyNewRanges()
             .clearKeyMapping()
             .setPreviousDigest(message.getId().getDigest())
             .setMayMoveKeys(message.getMayMoveKeys() && message.getSegmentsCount() == 0);

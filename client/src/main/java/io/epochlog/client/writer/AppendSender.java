@@ -1,5 +1,7 @@
 package io.epochlog.client.writer;
 
+import io.epochlog.rpc.proto.WriterId;
+import com.google.common.hash.Hashing;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -26,6 +28,7 @@ final class AppendSender {
 
   private final WriterContext context;
   private final GuardedLoop loop;
+  private final long writerToken;
   private final Collection<Append> inFlightAppends;
   private final Listener listener;
 
@@ -33,10 +36,12 @@ final class AppendSender {
   AppendSender(
       WriterContext context,
       GuardedLoop loop,
+      WriterId writer,
       Collection<Append> inFlightAppends,
       Listener listener) {
     this.context = context;
     this.loop = loop;
+    writerToken = Hashing.farmHashFingerprint64().hashBytes(writer.toByteArray()).asLong();
     this.inFlightAppends = inFlightAppends;
     this.listener = listener;
   }
@@ -59,6 +64,7 @@ final class AppendSender {
         context.blobClient.appendFrames(
             blob.replicas.get(replicaIndex),
             blob.id,
+            writerToken,
             append.offset,
             append.payload.retainedDuplicate(),
             append.timeout),

@@ -94,7 +94,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     this.listener = listener;
     this.policy = context.replicaPolicy;
     this.standbys = new StandbyBlobs(context, loop, writer, this);
-    this.sender = new AppendSender(context, loop, inFlightAppends, this);
+    this.sender = new AppendSender(context, loop, writer, inFlightAppends, this);
   }
 
   /** Allocates the first blob ahead of the first frame, unless {@code recorded} has one. */

@@ -98,8 +98,11 @@ public final class BlobNodeRegistry {
         .findWatermark(heartbeat.getCheckpointWatermark())
         .ifPresent(response::setCheckpointWatermark);
     if (!guard.hasError()) {
-      response.addAllDeleteBlobIds(session.getDeletions());
-      response.addAllTruncations(session.getTruncations());
+      // An unchecked node may show that these bytes belong to lost checkpoints.
+      if (guard.canSaveCheckpoints()) {
+        response.addAllDeleteBlobIds(session.getDeletions());
+        response.addAllTruncations(session.getTruncations());
+      }
       session.offerFirstNewBlobId().ifPresent(response::setFirstNewBlobId);
     }
     return response

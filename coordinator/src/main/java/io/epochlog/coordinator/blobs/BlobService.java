@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import java.util.Optional;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Lists;
@@ -125,6 +126,11 @@ public final class BlobService {
    */
   public boolean canStartSinkTasks() {
     return guard.canStartSinkTasks();
+  }
+
+  /** Returns why {@link #canStartSinkTasks} is false, unless a loss is known. */
+  public Optional<String> describeSinkTaskWait() {
+    return guard.describeSinkTaskWait();
   }
 
   /** Like {@link #isMetadataVerified}, for as many nodes as a blob has replicas. */

@@ -143,9 +143,24 @@ final class MetadataLossDetector {
    * nodes.
    */
   boolean canStartSinkTasks() {
-    int uncheckedCount =
-        Sets.difference(term.getState().getBlobNodes().keySet(), checkedNodeIds).size();
-    return canSaveCheckpoints() || (isVerified() && uncheckedCount < BlobTable.REPLICA_COUNT);
+    return canSaveCheckpoints()
+        || (isVerified() && getUncheckedNodeIds().size() < BlobTable.REPLICA_COUNT);
+  }
+
+  /** Returns for which blob nodes the sink tasks wait, once those have had time to report. */
+  Optional<String> describeSinkTaskWait() {
+    if (hasError()
+        || canStartSinkTasks()
+        || !term.hasElapsed(0, term.getOptions().blobNodeTimeout())) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "no sink task starts, because the leader has not heard from the blob nodes %s and cannot rule out lost checkpoints; start them, or run epochlog node remove for those that are gone"
+            .formatted(getUncheckedNodeIds()));
+  }
+
+  private Set<String> getUncheckedNodeIds() {
+    return Sets.difference(term.getState().getBlobNodes().keySet(), checkedNodeIds);
   }
 
   /** Completes at the first comparison with a blob node, or after a short timeout. */

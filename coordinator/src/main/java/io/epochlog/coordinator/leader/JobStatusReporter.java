@@ -77,7 +77,7 @@ final class JobStatusReporter {
     }
     addWarnings(status);
     job.getSplits().describeSplits(status);
-    log.getSinks().forEach(sink -> status.addSinks(describeSink(sink, detailed)));
+    log.getSinks().forEach(sink -> status.addSinks(describeSink(sink, blobs, detailed)));
     if (detailed) {
       status.addAllNextSequences(log.getSaved().getSequences(log.getAllVnodes()));
     }
@@ -125,7 +125,7 @@ final class JobStatusReporter {
     }
   }
 
-  private SinkStatus describeSink(SinkState sink, boolean detailed) {
+  private SinkStatus describeSink(SinkState sink, BlobService blobs, boolean detailed) {
     JobController.SinkEntry entry = job.getSinkEntry(sink);
     Plan plan = sink.getReaders().getPlan();
     Epoch truncatedEpoch = sink.getTruncatedEpoch(log.getAllVnodes());
@@ -151,6 +151,9 @@ final class JobStatusReporter {
             .setLagMs(log.getBacklogRows(sink) == 0 ? 0 : computeLagMillis(truncatedEpoch))
             .setCommittedRowsPerSecond(entry.committedRows().getRatePerSecond());
     entry.readers().describeSinkTasks(status);
+    if (status.getLastError().isEmpty() && !sink.getSpec().getConsumer() && !log.isDelivered(sink)) {
+      blobs.describeSinkTaskWait().ifPresent(status::setLastError);
+    }
     describeKeyOrderCheck(sink.getSpec(), status);
     double netRowsPerSecond = status.getCommittedRowsPerSecond() - job.getSavedRowsPerSecond();
     if (status.getBacklogRows() > 0

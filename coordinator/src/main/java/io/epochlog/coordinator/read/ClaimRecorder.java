@@ -89,7 +89,7 @@ final class ClaimRecorder {
 
   private CompletableFuture<ClaimVerdict> recordClaim(
       Generation generation, VnodeRange vnodes, ClaimReport claim, ClaimReview review) {
-    if (!review.changesState()) {
+    if (!review.changesState(term.getState().getFeatureLevel())) {
       return completedFuture(review.getVerdict());
     }
     RecordClaim.Builder command =

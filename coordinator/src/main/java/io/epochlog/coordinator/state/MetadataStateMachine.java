@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.coordinator.state.external.Attempt;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
@@ -250,13 +251,17 @@ public final class MetadataStateMachine {
   /** A running sink task may hold rows of the lost checkpoints, so every actor is replaced. */
   private void acceptMetadataLoss(long nextBlobId) {
     state.getBlobs().acceptLoss(nextBlobId);
+    boolean recordsLoss = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
     for (LogState log : state.getLogs()) {
-      if (log.getSpec().hasSource()) {
+      if (log.getSpec().hasSource() || recordsLoss) {
         log.getWriters().skipLostGenerations(nextBlobId);
       }
       log.getSinks().forEach(sink -> sink.getReaders().skipLostGenerations(nextBlobId));
-      if (state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5)) {
+      if (recordsLoss) {
         log.recordAcceptedLoss(state.getBlobs().getHistoryId());
+        for (Attempt attempt : log.getAttempts().listAttempts()) {
+          new ExternalLog(log, state).closeWriter(attempt.getWriter());
+        }
       }
     }
   }

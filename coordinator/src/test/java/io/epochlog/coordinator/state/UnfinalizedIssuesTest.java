@@ -42,6 +42,18 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
             assertThat(verdict.getVerdictCase()).isEqualTo(ClaimVerdict.VerdictCase.RETRY_REASON));
   }
 
+  /** Members would apply it as an accepted claim, so each retry would be another command. */
+  @Test
+  void replicatesNoClaimThatIsAheadOfTheLogBeforeTheFinalization() {
+    ClaimReport claim = ClaimReport.newBuilder().addNextSequences(1).build();
+
+    ClaimReview review = new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), claim);
+
+    assertThat(review.getVerdict().getStopReason()).contains("ahead of the log");
+    assertThat(review.changesState(FeatureLevel.V0_4)).isFalse();
+    assertThat(review.changesState(FeatureLevel.V0_5)).isTrue();
+  }
+
   private void recordClaim(int timeline) {
     Command.Builder command = Command.newBuilder();
     command

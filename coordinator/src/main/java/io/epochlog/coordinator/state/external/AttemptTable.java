@@ -42,7 +42,7 @@ public final class AttemptTable {
           number,
           attempt == null
               ? "was closed, or superseded by a later attempt's commit"
-              : "was closed by its owner, or by the coordinator after a long silence or to free or repair its blobs");
+              : "was closed by its owner, or by the coordinator after a long silence or a loss of checkpoints, or to free or repair its blobs");
     }
     return attempt;
   }

@@ -232,6 +232,11 @@ public final class CheckpointChains {
                     && entry.getAttemptsList().contains(attempt.getNumber()));
   }
 
+  /** Returns 0 if no checkpoint is prepared. */
+  long getLastPreparedEpoch() {
+    return prepared.isEmpty() ? 0 : prepared.getLast().getLastEpoch();
+  }
+
   boolean hasPreparedOfOtherRun(long runId) {
     return prepared.stream().anyMatch(entry -> entry.getRunId() != runId);
   }

@@ -63,6 +63,9 @@ public final class ExternalLog {
   /** Whether the feature level tells a sink of mode increment at once of an unproven mapping. */
   private final boolean restartsIncrementSinks;
 
+  /** Whether the feature level lets writers change their ranges without an order barrier. */
+  private final boolean skipsNeedlessBarriers;
+
   /** Refuses a log that has a source. */
   public ExternalLog(LogState log, ClusterState state) {
     require(
@@ -75,6 +78,7 @@ public final class ExternalLog {
     recordsEvidence = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
     tracksCandidates = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
     restartsIncrementSinks = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
+    skipsNeedlessBarriers = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5);
     attempts = log.getAttempts();
     chains = log.getChains();
     reclaimer = new AttemptReclaimer(log, blobs);
@@ -120,6 +124,45 @@ public final class ExternalLog {
     }
     chains.checkChain(checkpoint, log.getSpec().getName());
     chains.checkNoStoredSuccessor(checkpoint.getSender(), epoch, log.getSpec().getName());
+  }
+
+  /**
+   * Refuses a checkpoint that is not stored yet and depends on lost commands. It could not be
+   * restored, and would replace one that can.
+   */
+  public void checkNewCheckpoint(ExternalCheckpoint checkpoint) {
+    if (checkpoint.getSender().getIsStored()) {
+      return;
+    }
+    long epoch = checkpoint.getId().getEpoch();
+    long historyId =
+        log.getAcceptedLosses().isEmpty() ? 0 : log.getAcceptedLosses().getLast().getNextHistoryId();
+    for (StagedCutMessage cut : checkpoint.getSegmentsList()) {
+      long number = cut.getWriter().getGeneration();
+      Attempt attempt = attempts.findAttempt(number);
+      require(
+          number >= historyId
+              || (attempt != null && cut.getSegmentNumber() <= attempt.getLastCommittedCut()),
+          ErrorCode.FENCED,
+          "the coordinators have lost checkpoints since writer attempt %d of job %s was opened; restore the last stored checkpoint and open new writers",
+          number,
+          log.getSpec().getName());
+    }
+    require(
+        checkpoint.getSender().getRunId() != 0 || epoch - 1 <= findLastKnownEpoch(),
+        ErrorCode.FAILED_PRECONDITION,
+        "job %s is at epoch %s and has no record of epoch %d, which precedes the new checkpoint; %s",
+        log.getSpec().getName(),
+        log.getCommittedEpoch(),
+        epoch - 1,
+        RESTORE_ADVICE);
+  }
+
+  /** Returns the highest epoch that is committed or may be stored. */
+  private long findLastKnownEpoch() {
+    return attempts.listAttempts().stream()
+        .mapToLong(Attempt::getLastPreparedEpoch)
+        .reduce(Math.max(log.getCommittedEpoch().value(), chains.getLastPreparedEpoch()), Math::max);
   }
 
   /**
@@ -298,6 +341,7 @@ public final class ExternalLog {
 
     boolean mayMoveKeys =
         checkpoint.getMayMoveKeys()
+            && !(skipsNeedlessBarriers && chains.getKeyMappings().isProvenAcrossRanges(checkpoint))
             && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0);
     List<SegmentReport> segments = new ArrayList<>();
     for (int i = 0; i < committing.size(); i++) {

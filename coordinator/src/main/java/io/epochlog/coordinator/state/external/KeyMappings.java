@@ -112,6 +112,14 @@ public final class KeyMappings {
             : checkpoint.getKeyMapping());
   }
 
+  /**
+   * Returns whether {@code checkpoint} only has other writer ranges, on which no key's vnode has
+   * depended. A later unproven epoch changes the mapping, and so gets a barrier of its own.
+   */
+  boolean isProvenAcrossRanges(ExternalCheckpoint checkpoint) {
+    return checkpoint.getHasOnlyNewRanges() && isProven(intersectMappings(checkpoint));
+  }
+
   /** Returns the advice for a {@code checkpoint} that {@link #mayMoveKeys}. */
   String describeRemedy(ExternalCheckpoint checkpoint) {
     if (changesKeyGroupCount(checkpoint)) {

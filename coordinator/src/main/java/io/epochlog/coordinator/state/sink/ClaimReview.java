@@ -85,7 +85,16 @@ public final class ClaimReview {
   }
 
   /** Returns whether the claim must be replicated before the sink task gets a verdict. */
-  public boolean changesState() {
+  public boolean changesState(FeatureLevel clusterLevel) {
+    if (needsSequenceLimit() && !clusterLevel.isAtLeast(FeatureLevel.V0_5)) {
+      // Members record no limit at that level, and may apply the claim as an accepted one.
+      ClaimReview applied = new ClaimReview(log, sink, vnodes, claim, clusterLevel);
+      return !applied.verdict.hasAccepted() && applied.changesState();
+    }
+    return changesState();
+  }
+
+  private boolean changesState() {
     if (verdict.hasAccepted() && !hasProgress()) {
       return !claims.isClaimed(vnodes);
     }

@@ -241,6 +241,7 @@ public final class ExternalController {
   /** Keeps other applications from discarding {@code checkpoint}, which is about to be stored. */
   public CompletableFuture<Empty> prepareCheckpoint(ExternalCheckpoint checkpoint) {
     owners.checkSender(checkpoint);
+    new ExternalLog(log, term.getState()).checkNewCheckpoint(checkpoint);
     return runCommand(Command.newBuilder().setPrepareCheckpoint(checkpoint));
   }
 
