@@ -1,4 +1,4 @@
-# A stopped shard fills a job's disk share (open)
+# A stopped shard fills a job's disk share
 
 **Finder:** an independent model tester of the core.
 
@@ -6,6 +6,10 @@
 
 **Cause.** A blob holds all vnodes of its writer, and stays until all are released. The cap counts only undelivered bytes, and a share assumes 25% of overhead.
 
-**Not fixed.** The tester's job was alone, and held 101 of the disks' 113 MiB, so no budget could have helped it. [Two forms of lending](../flink/checkpoint-exceeds-disk-share.md) were tried on the budget's 9,000 bytes. A lone job with a cap of 5,000 and one of four shards down reached a backlog of 2,249 instead of 2,000 at best. A job with a cap of 800 reached it, but left 5,156 of another job's share of 6,250. A fix needs a blob for each shard, or the rewriting of blobs; neither was built. The early release of the healthy shards' last 60 s, which the tester also saw, [is gone](../retention/short-disks-release-default-retention.md).
+**Failed attempts.** The tester's job was alone, and held 101 of the disks' 113 MiB, so no budget could have helped it. [Two forms of lending](../flink/checkpoint-exceeds-disk-share.md) were tried on the budget's 9,000 bytes. A lone job with a cap of 5,000 and one of four shards down reached a backlog of 2,249 instead of 2,000 at best. A job with a cap of 800 reached it, but left 5,156 of another job's share of 6,250. A fix needs a blob for each shard, or the rewriting of blobs; neither was built. The early release of the healthy shards' last 60 s, which the tester also saw, [is gone](../retention/short-disks-release-default-retention.md).
 
-**Expected failure.** `DiskBudgetTest.reachesTheCapWhileOneShardIsDown`.
+**Partly fixed.** Both attempts failed because they took from a share that covered its job's cap. A share now grows by the delivered bytes that its blobs keep, and competes only with jobs whose caps are out of reach anyway. Beside a job with an unlimited cap, the job with a cap of 800 now reaches it. This equals the former advice to raise the cap, but ends with the outage.
+
+**What remains.** If every other share covers its cap, only the space that is guaranteed to nobody is lent. The other job's sink may or may not go down next, and lending is right in only one of these cases.
+
+**Tests.** `DiskBudgetTest.reachesTheCapWhileOneShardIsDown`, `keepsAShareThatCoversItsCapBesideAJobThatNeedsMore`. The expected failure is `reachesTheCapWhileOneShardIsDownBesideAnUnusedShareThatCoversItsCap`.

@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
  * <ol>
  *   <li>A job's <em>share</em> is its cap and a quarter, and its default retention. If those exceed
  *       the capacity, the largest are cut to a common level.
+ *   <li>A share grows while the job needs more to reach its cap or its next commit. That cuts no
+ *       other share that covers its job's cap.
  *   <li>Saved rows cannot be given back, so up to a ninth of the capacity is guaranteed to the next
  *       job to be submitted.
  *   <li>A job's <em>limit</em> is its share, plus a part of the space that is guaranteed to nobody.
@@ -48,6 +50,8 @@ final class DiskBudget {
    * @param guaranteedBytes the part of {@code retainedBytes} within the default retention
    * @param reclaimableBytes the part that is about to be deleted
    * @param expectedBytes what the job will write before a release of retained rows frees space
+   * @param stagedBytes the part of {@code undeliveredBytes} that open writers have not committed
+   * @param abortedBytes the part of {@code usedBytes} that no checkpoint or cut names
    * @param external whether an outside engine takes the checkpoints
    */
   record Usage(
@@ -58,6 +62,8 @@ final class DiskBudget {
       long guaranteedBytes,
       long reclaimableBytes,
       long expectedBytes,
+      long stagedBytes,
+      long abortedBytes,
       boolean external) {
     long getReleasableBytes() {
       return retainedBytes - guaranteedBytes;
@@ -112,12 +118,12 @@ final class DiskBudget {
     demands = mapJobs(job -> isWriting(job) ? computeDemand(job, writingCount) : 0);
     long[] zeros = new long[jobs.size()];
     long shareLevel = findLevel(capacityBytes, zeros, demands, true);
-    shares = mapJobs(job -> Math.min(shareLevel, demands[job]));
+    shares = assignBytes(capacityBytes, zeros, shareLevel, shareLevel);
 
     long[] used = mapJobs(job -> jobs.get(job).usedBytes());
     long reachableBytes = Math.min(capacityBytes, sumJobs(job -> used[job]) + space.freeBytes());
     limitLevel = findLevel(reachableBytes, used, demands, true);
-    long[] assigned = mapJobs(job -> Math.max(used[job], Math.min(limitLevel, demands[job])));
+    long[] assigned = assignBytes(reachableBytes, used, limitLevel, shareLevel);
     long spareBytes =
         Math.max(
             0,
@@ -227,12 +233,47 @@ final class DiskBudget {
   }
 
   /**
+   * Returns the bytes with which a job reaches its cap although blobs keep delivered rows, as while
+   * one shard is down, or with which it can double the rows ahead of its engine's barrier.
+   */
+  private long computeNeed(int job) {
+    Usage usage = jobs.get(job);
+    if (!isWriting(job)) {
+      return 0;
+    }
+    long pinnedBytes =
+        usage.usedBytes()
+            - usage.undeliveredBytes()
+            - usage.retainedBytes()
+            - usage.reclaimableBytes()
+            - usage.abortedBytes();
+    long rowBytes = Math.max(Math.min(usage.capBytes(), capacityBytes), 2 * usage.stagedBytes());
+    return Math.max(demands[job], rowBytes + usage.guaranteedBytes() + pinnedBytes);
+  }
+
+  /**
+   * Gives each job its demand up to {@code level}, and at least its floor. A job that needs more
+   * then competes with the jobs whose caps exceed {@code shareLevel}, which are out of reach anyway.
+   */
+  private long[] assignBytes(long totalBytes, long[] floors, long level, long shareLevel) {
+    long[] assigned = mapJobs(job -> Math.max(floors[job], Math.min(level, demands[job])));
+    long[] needs = mapJobs(this::computeNeed);
+    if (Arrays.equals(needs, demands)) {
+      return assigned;
+    }
+    long[] kept = mapJobs(job -> jobs.get(job).capBytes() <= shareLevel ? assigned[job] : floors[job]);
+    long needLevel =
+        findLevel(totalBytes - computeNextJobShare(totalBytes, level), kept, needs, false);
+    return mapJobs(job -> Math.max(kept[job], Math.min(needLevel, needs[job])));
+  }
+
+  /**
    * Only bytes that can be released may lie beyond the share. If the cap already keeps the backlog
    * within it, their indexes may too.
    */
   private long computeLimitWithLoan(int job, long loanBytes) {
     long releasableBytes = jobs.get(job).getReleasableBytes();
-    long excessBytes = shares[job] == demands[job] ? 2 * releasableBytes : releasableBytes;
+    long excessBytes = shares[job] >= demands[job] ? 2 * releasableBytes : releasableBytes;
     return releasableBytes <= 0 || loanBytes == 0
         ? 0
         : Math.min(shares[job] + excessBytes, jobs.get(job).usedBytes() + loanBytes);

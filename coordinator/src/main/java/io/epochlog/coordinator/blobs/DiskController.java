@@ -316,6 +316,8 @@ public final class DiskController {
         job.getGuaranteedBytes(),
         spaceShort ? reclaimer.getPendingBytes(log) : 0,
         (long) (job.getSavedBytesPerSecond() * seconds),
+        log.getAttempts().getOpenStagedBytes(),
+        degraded.getAbortedBytes(log),
         !log.getSpec().hasSource());
   }
 }

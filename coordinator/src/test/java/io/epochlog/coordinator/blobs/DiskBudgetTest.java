@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.blobs;
 
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
@@ -106,7 +107,7 @@ class DiskBudgetTest {
 
   @Test
   void addsTheDefaultRetentionToAShareBesideAJobThatCouldTakeAllOtherSpace() {
-    Usage fast = new Usage(400, 2000, 0, 2000, /* guaranteedBytes= */ 2000, 0, 0, false);
+    Usage fast = new Usage(400, 2000, 0, 2000, /* guaranteedBytes= */ 2000, 0, 0, 0, 0, false);
 
     DiskBudget budget = divideDisks(createUsage(Long.MAX_VALUE, 0, 0), fast);
 
@@ -170,38 +171,60 @@ class DiskBudgetTest {
   /** One of four shards is down, and its rows keep the blobs with the other shards' rows. */
   @Test
   void reachesTheCapWhileOneShardIsDown() {
-    Usage sharded = new Usage(2000, 2500, /* undeliveredBytes= */ 625, 0, 0, 0, 0, false);
-    DiskBudget budget = divideDisks(createUsage(Long.MAX_VALUE, 0, 0), sharded);
+    Usage unlimited = createUsage(Long.MAX_VALUE, 0, 0);
 
-    assertThat(budget.getAllocation(1).limitBytes()).as("the cap and a quarter").isEqualTo(2500);
-    ExpectedFailure.assertFailsWith(
-        "throttled below the cap",
-        () ->
-            assertThat(budget.getAllocation(1).availableBytes())
-                .as("throttled below the cap")
-                .isPositive());
+    assertThat(fillJob(unlimited, DiskBudgetTest::createShardedUsage)).isGreaterThan(4 * 790);
   }
 
   /** The other job is idle, so nearly all of its share is free. */
   @Test
   void admitsAnExternalCheckpointAboveItsShareOnEmptyDisks() {
-    Usage staging = new Usage(800, 1000, /* undeliveredBytes= */ 1000, 0, 0, 0, 0, true);
-    DiskBudget.Allocation allocation =
-        divideDisks(createUsage(Long.MAX_VALUE, 0, 0), staging).getAllocation(1);
+    Usage unlimited = createUsage(Long.MAX_VALUE, 0, 0);
 
-    assertThat(allocation.limitBytes()).as("the cap and a quarter").isEqualTo(1000);
-    assertThat(allocation.overdraftBytes()).as("one commit reserve").isEqualTo(200);
+    long stagedBytes = fillJob(unlimited, DiskBudgetTest::createStagingUsage);
+
+    DiskBudget budget = divideDisks(unlimited, createStagingUsage(stagedBytes));
+    assertThat(stagedBytes).isGreaterThan(4000);
+    assertThat(budget.getAllocation(0).availableBytes())
+        .isGreaterThanOrEqualTo(Math.max(stagedBytes, budget.getAllocation(0).shareBytes()));
+  }
+
+  @Test
+  void keepsAShareThatCoversItsCapBesideAJobThatNeedsMore() {
+    Usage sized = createUsage(5000, 0, 0);
+    for (LongFunction<Usage> growing :
+        List.<LongFunction<Usage>>of(
+            DiskBudgetTest::createShardedUsage, DiskBudgetTest::createStagingUsage)) {
+      DiskBudget budget = divideDisks(sized, growing.apply(fillJob(sized, growing)));
+
+      assertThat(budget.getAllocation(0).availableBytes()).isGreaterThanOrEqualTo(6250);
+    }
+  }
+
+  /** Saved rows cannot be given back if the other job's sink goes down too. */
+  @Test
+  void reachesTheCapWhileOneShardIsDownBesideAnUnusedShareThatCoversItsCap() {
+    long usedBytes = fillJob(createUsage(5000, 0, 0), DiskBudgetTest::createShardedUsage);
+
+    assertThat(usedBytes).as("the space that is guaranteed to nobody").isGreaterThan(1700);
+    ExpectedFailure.assertFailsWith(
+        "throttled below the cap",
+        () -> assertThat(usedBytes).as("throttled below the cap").isGreaterThan(4 * 790));
+  }
+
+  @Test
+  void admitsAnExternalCheckpointBesideAnUnusedShareThatCoversItsCap() {
+    long stagedBytes = fillJob(createUsage(5000, 0, 0), DiskBudgetTest::createStagingUsage);
+
+    assertThat(stagedBytes).as("the space that is guaranteed to nobody").isGreaterThan(1700);
     ExpectedFailure.assertFailsWith(
         "space for the checkpoint",
-        () ->
-            assertThat(allocation.availableBytes() + allocation.overdraftBytes())
-                .as("space for the checkpoint")
-                .isGreaterThanOrEqualTo(staging.usedBytes()));
+        () -> assertThat(stagedBytes).as("space for the checkpoint").isGreaterThan(4000));
   }
 
   @Test
   void keepsTheRetentionOfAJobWhoseInputHasJustEnded() {
-    Usage ended = new Usage(0, 100, 0, 100, 0, 0, /* expectedBytes= */ 100, false);
+    Usage ended = new Usage(0, 100, 0, 100, 0, 0, /* expectedBytes= */ 100, 0, 0, false);
     assertThat(divideDisks(ended).listReleases()).containsExactly(0L);
   }
 
@@ -213,6 +236,24 @@ class DiskBudgetTest {
     List<Long> releases = divideDisks(finished, createUsage(4000, limitBytes, 0)).listReleases();
 
     assertThat(releases.getFirst()).isPositive();
+  }
+
+  /** Returns the used bytes of a job that writes all it can beside {@code other}. */
+  private static long fillJob(Usage other, LongFunction<Usage> usageByUsedBytes) {
+    long usedBytes = 0;
+    for (int step = 0; step < 1000; step++) {
+      usedBytes +=
+          divideDisks(other, usageByUsedBytes.apply(usedBytes)).getAllocation(1).availableBytes();
+    }
+    return usedBytes;
+  }
+
+  private static Usage createShardedUsage(long usedBytes) {
+    return new Usage(800, usedBytes, /* undeliveredBytes= */ usedBytes / 4, 0, 0, 0, 0, 0, 0, false);
+  }
+
+  private static Usage createStagingUsage(long stagedBytes) {
+    return new Usage(800, stagedBytes, stagedBytes, 0, 0, 0, 0, stagedBytes, 0, true);
   }
 
   /** Returns what a new job may write on three nodes with a reserve of 1,000 bytes each. */
@@ -230,7 +271,7 @@ class DiskBudgetTest {
 
   private static Usage createUsage(long capBytes, long backlogBytes, long retainedBytes) {
     return new Usage(
-        capBytes, backlogBytes + retainedBytes, backlogBytes, retainedBytes, 0, 0, 0, false);
+        capBytes, backlogBytes + retainedBytes, backlogBytes, retainedBytes, 0, 0, 0, 0, 0, false);
   }
 
   private static DiskBudget divideDisks(Usage... jobs) {

@@ -14,7 +14,7 @@ class LostZoneBudgetTest {
 
   @Test
   void admitsAJobInsideItsShareAfterRepairsHaveFilledTheOtherZones() {
-    Usage healthy = new Usage(4096, 1650, 0, 1603, /* guaranteedBytes= */ 1603, 0, 0, false);
+    Usage healthy = new Usage(4096, 1650, 0, 1603, /* guaranteedBytes= */ 1603, 0, 0, 0, 0, false);
 
     DiskBudget.Allocation allocation = computeAllocation(healthy);
 
@@ -24,14 +24,14 @@ class LostZoneBudgetTest {
 
   @Test
   void keepsASecondBacklogWithinItsMinimumLimit() {
-    Usage backlog = new Usage(4096, MINIMUM_LIMIT_KIB, MINIMUM_LIMIT_KIB, 0, 0, 0, 0, false);
+    Usage backlog = new Usage(4096, MINIMUM_LIMIT_KIB, MINIMUM_LIMIT_KIB, 0, 0, 0, 0, 0, 0, false);
 
     assertThat(computeAllocation(backlog).availableBytes()).isZero();
   }
 
   @Test
   void admitsAJobUpToItsShareAfterRepairsHaveFilledTheOtherZones() {
-    DiskBudget.Allocation allocation = computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, false));
+    DiskBudget.Allocation allocation = computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, 0, 0, false));
 
     assertThat(allocation.availableBytes()).isEqualTo(MINIMUM_LIMIT_KIB);
     ExpectedFailure.assertFailsWith(
@@ -51,7 +51,7 @@ class LostZoneBudgetTest {
                 index ->
                     new StorageNode("blob-" + index, "zone-" + index % 2, freeBytes, totalBytes))
             .toList();
-    Usage stalled = new Usage(1 << 20, 73_817, 73_251, 0, 0, 0, 0, false);
+    Usage stalled = new Usage(1 << 20, 73_817, 73_251, 0, 0, 0, 0, 0, 0, false);
     return new DiskBudget(
             DiskSpace.measureNodes(nodes, nodes, nodes, 2, Long.MAX_VALUE, 0),
             List.of(stalled, job))

@@ -61,6 +61,14 @@ public final class AttemptTable {
     return attempts.values().stream().mapToLong(Attempt::getStagedBytes).sum();
   }
 
+  /** Like {@link #getStagedBytes}, without the attempts that are closed. */
+  public long getOpenStagedBytes() {
+    return attempts.values().stream()
+        .filter(attempt -> !attempt.isClosed())
+        .mapToLong(Attempt::getStagedBytes)
+        .sum();
+  }
+
   /** Returns an estimate of the heap of all attempts, which may differ between members. */
   public long estimateHeapBytes() {
     return attempts.values().stream().mapToLong(Attempt::estimateHeapBytes).sum();
