@@ -26,4 +26,12 @@ Epochs of clients of release 0.3.0, and those from before the feature level was 
 
 They must check no other epoch, because beside an `upsert` sink a lone `UPDATE_BEFORE` is an intended delete. The command that adds the first such sink stores the committed epoch as the unproven requirement `PAIRED_UPDATES`, which the state machine of 0.3.0 stores too. The coordinator lowers that bound to the last epoch without a record.
 
-An unrecorded cut that is staged before the sink and committed after it is not detected, and is a [known issue](../../../docs/known-issues.md#lost-doubled-or-wrong-rows). Checking one more epoch would be a guess, since several checkpoints can be pending, and it would stop every `--from latest` of an application of 0.3.0 that changes keys.
+## Cuts that are staged before the sink
+
+An unrecorded cut can be staged before the sink and committed after it. Checking one more epoch would be a guess, since several checkpoints can be pending, and it would stop every `--from latest` of an application of 0.3.0 that changes keys.
+
+From feature level 0.5, the command that adds the sink records each attempt's last staged cut. The commit of such a cut without a report raises the bound, and restarts the `upsert` sinks in the same entry. At feature level 0.3, the leader refuses to prepare a checkpoint that reports an open update beside an `upsert` sink, which needs no state.
+
+What remains is a [known issue](../../../docs/known-issues.md#lost-doubled-or-wrong-rows) below level 0.5, where no command may record the cuts.
+
+Tests: `AddedUpsertSinkIT.keepsTheRowOfAnUnreportedOpenUpdateThatCommitsAfterSinkAdd`, which was the expected failure, and `ExternalLogUpgradeTest`.

@@ -1,5 +1,13 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.testing.ExpectedFailure;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.epochlog.coordinator.state.external.ExternalLog;
+import io.epochlog.rpc.proto.ChangeJobRequest;
+import io.epochlog.rpc.proto.SinkStart;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.KeyOrderChecks;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.ChainsRecord;
@@ -72,9 +80,63 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
     assertThat(getChains().getKeyMappings().getIsExempt()).isTrue();
   }
 
+  @Test
+  void upsertSinkChecksOnlyTheUnreportedCutsThatWereStagedBeforeIt() {
+    raiseFeatureLevel(FeatureLevel.V0_4);
+    openWriter(/* shardCount= */ 1);
+    raiseFeatureLevel(FeatureLevel.V0_5);
+    List<ExternalCheckpoint> pending = List.of(prepareEpoch(1), prepareEpoch(2));
+    SinkSpec sink = addUpsertSink();
+
+    pending.forEach(this::commitCheckpoint);
+    commitCheckpoint(prepareEpoch(3));
+
+    assertThat(getExternalLog().findLastUncheckedUpdateEpoch(sink)).isEqualTo(2);
+  }
+
+  @Test
+  void upsertSinkChecksACutThatWasPreparedBeforeItBelowTheLatestLevel() {
+    openWriter(/* shardCount= */ 1);
+    ExternalCheckpoint pending = prepareEpoch(1);
+    SinkSpec sink = addUpsertSink();
+
+    commitCheckpoint(pending);
+
+    long epoch = getExternalLog().findLastUncheckedUpdateEpoch(sink);
+    ExpectedFailure.assertFailsWith("but was: 0L", () -> assertThat(epoch).isEqualTo(1));
+  }
+
+  @Test
+  void leaderRefusesAReportedOpenUpdateBesideAnUpsertSinkAtTheOldestLevel() {
+    openWriter(/* shardCount= */ 1);
+    ExternalCheckpoint.Builder checkpoint = prepareEpoch(1).toBuilder();
+    checkpoint.getSegmentsBuilder(0).setLastOpenUpdateSegment(1);
+    ExternalLog log = new ExternalLog(getExternalLog(), machine.getState());
+    log.checkNewCheckpoint(checkpoint.build());
+
+    addUpsertSink();
+
+    assertThatThrownBy(() -> log.checkNewCheckpoint(checkpoint.build()))
+        .hasMessageContaining("ended within an update");
+  }
+
+  private SinkSpec addUpsertSink() {
+    NewSink.Builder sink = createSink(new UUID(7, 3).toString());
+    sink.getSpecBuilder().getConnectorBuilder().addOptionsBuilder().setKey("mode").addValues("upsert");
+    ChangeJobRequest.Builder change =
+        ChangeJobRequest.newBuilder().addUnprovenRequirements(KeyOrderChecks.PAIRED_UPDATES);
+    change.getAddSinkBuilder().setJobName("external").setSink(sink).setStart(SinkStart.START_AT_LATEST);
+    applyCommand(Command.newBuilder().setChangeJob(change));
+    return sink.getSpec();
+  }
+
   private void openWriterOfShardedJob() {
+    openWriter(/* shardCount= */ 2);
+  }
+
+  private void openWriter(int shardCount) {
     NewSink.Builder sink = createSink(new UUID(7, 2).toString());
-    sink.getSpecBuilder().setShardCount(2).setMaxConnections(2).addInputRequirements("KEY_ORDER");
+    sink.getSpecBuilder().setShardCount(shardCount).setMaxConnections(2).addInputRequirements("KEY_ORDER");
     applyCommand(
         Command.newBuilder()
             .setSubmitJob(

@@ -1,7 +1,6 @@
 package io.epochlog.system.operations;
 
 import static io.epochlog.system.TestCluster.JOB_NAME;
-import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -135,9 +134,9 @@ class AddedUpsertSinkIT {
     cluster.waitForJob(
         "the sink has stopped, or has all rows",
         job -> job.getBacklogRows() == 0 || job.toString().contains("stopped"));
-    String row = queryTable();
 
-    assertFailsWith("no row", () -> assertThat(row).isEqualTo("(1,1,kept)"));
+    assertThat(queryTable()).isEqualTo("(1,1,kept)");
+    assertThat(cluster.getJob().toString()).contains("epoch 1 precedes", "--from latest");
   }
 
   /** A Flink cut reports no open update for a delete that the pairing operator has intended. */

@@ -24,6 +24,7 @@ public final class Attempt {
   private long lastCommittedCut;
   private long lastPreparedEpoch;
   private long firstDiscardedEpoch;
+  private long lastCutBeforeUpsertSink;
 
   Attempt(AttemptRecord stored) {
     writer = stored.getWriter();
@@ -37,6 +38,7 @@ public final class Attempt {
     owner = stored.getOwner();
     lastPreparedEpoch = stored.getLastPreparedEpoch();
     firstDiscardedEpoch = stored.getFirstDiscardedEpoch();
+    lastCutBeforeUpsertSink = stored.getLastCutBeforeUpsertSink();
   }
 
   AttemptRecord toRecord() {
@@ -54,6 +56,7 @@ public final class Attempt {
         .setOwner(owner)
         .setLastPreparedEpoch(lastPreparedEpoch)
         .setFirstDiscardedEpoch(firstDiscardedEpoch)
+        .setLastCutBeforeUpsertSink(lastCutBeforeUpsertSink)
         .build();
   }
 
@@ -153,6 +156,15 @@ public final class Attempt {
       firstDiscardedEpoch = epoch + 1;
       lastPreparedEpoch = Math.min(lastPreparedEpoch, epoch);
     }
+  }
+
+  void recordFirstUpsertSink() {
+    lastCutBeforeUpsertSink = lastStagedCut;
+  }
+
+  /** Returns whether the uncommitted cut {@code number} was staged before the job's upsert sinks. */
+  boolean precedesUpsertSink(long number) {
+    return number > lastCommittedCut && number <= lastCutBeforeUpsertSink;
   }
 
   void markClosed() {

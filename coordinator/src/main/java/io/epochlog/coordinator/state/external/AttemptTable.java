@@ -74,6 +74,12 @@ public final class AttemptTable {
     return attempts.values().stream().mapToLong(Attempt::estimateHeapBytes).sum();
   }
 
+  /** Notes which cuts were staged while no upsert sink required whole updates. */
+  @StateMachineOnly
+  public void recordFirstUpsertSink() {
+    attempts.values().forEach(Attempt::recordFirstUpsertSink);
+  }
+
   @Nullable Attempt findAttempt(long number) {
     return attempts.get(number);
   }

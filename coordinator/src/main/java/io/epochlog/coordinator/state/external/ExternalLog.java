@@ -127,8 +127,8 @@ public final class ExternalLog {
   }
 
   /**
-   * Refuses a checkpoint that is not stored yet and depends on lost commands. It could not be
-   * restored, and would replace one that can.
+   * Precedes the proposal to prepare a checkpoint. A new one that depends on lost commands could
+   * not be restored, and would replace one that can.
    */
   public void checkNewCheckpoint(ExternalCheckpoint checkpoint) {
     if (checkpoint.getSender().getIsStored()) {
@@ -156,6 +156,10 @@ public final class ExternalLog {
         log.getCommittedEpoch(),
         epoch - 1,
         RESTORE_ADVICE);
+    // At higher levels the command refuses it.
+    if (!recordsEvidence && epoch > log.getCommittedEpoch().value() && hasOpenUpdate(checkpoint)) {
+      OpenUpdateEpochs.requireNoUpsertSink(log, epoch);
+    }
   }
 
   /** Returns the highest epoch that is committed or may be stored. */
@@ -338,6 +342,13 @@ public final class ExternalLog {
     if (!hasCheckedUpdates(checkpoint)) {
       chains.getOpenUpdates().addUncheckedEpoch();
     }
+    if (checkpoint.getSegmentsList().stream()
+        .anyMatch(
+            cut ->
+                !cut.hasLastOpenUpdateSegment()
+                    && getAttempt(cut).precedesUpsertSink(cut.getSegmentNumber()))) {
+      OpenUpdateEpochs.extendSinkCheck(log, checkpoint.getId().getEpoch());
+    }
 
     boolean mayMoveKeys =
         checkpoint.getMayMoveKeys()
@@ -382,13 +393,17 @@ public final class ExternalLog {
   }
 
   private void recordOpenUpdate(ExternalCheckpoint checkpoint, boolean isStored) {
-    if (checkpoint.getSegmentsList().stream()
-        .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedCut())) {
+    if (hasOpenUpdate(checkpoint)) {
       chains.getOpenUpdates().addEpoch(log, checkpoint.getId().getEpoch(), isStored);
     }
     if (hasCheckedUpdates(checkpoint)) {
       chains.getOpenUpdates().addCheckedEpoch(checkpoint.getId().getEpoch());
     }
+  }
+
+  private boolean hasOpenUpdate(ExternalCheckpoint checkpoint) {
+    return checkpoint.getSegmentsList().stream()
+        .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedCut());
   }
 
   private static boolean hasCheckedUpdates(ExternalCheckpoint checkpoint) {

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state.external;
 
+import io.epochlog.rpc.proto.JobSpec;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.proto.ChainsRecord;
@@ -76,15 +77,33 @@ public final class OpenUpdateEpochs {
 
   /** Records such an epoch. It is refused beside an upsert sink, unless its rows are saved. */
   void addEpoch(LogState log, long epoch, boolean isStored) {
+    if (!isStored) {
+      requireNoUpsertSink(log, epoch);
+    }
+    lastEpoch = Math.max(lastEpoch, epoch);
+  }
+
+  static void requireNoUpsertSink(LogState log, long epoch) {
     for (SinkState sink : log.getSinks()) {
       require(
-          isStored || !isUpsert(sink.getSpec()),
+          !isUpsert(sink.getSpec()),
           ErrorCode.FAILED_PRECONDITION,
           "the upsert sink %s was added after a cut of epoch %d ended within an update, and would delete that key; restore the last checkpoint, and write the rows again",
           sink.getSpec().getName(),
           epoch);
     }
-    lastEpoch = Math.max(lastEpoch, epoch);
+  }
+
+  /** Makes the upsert sinks check the rows through {@code epoch}, whose cuts precede them. */
+  static void extendSinkCheck(LogState log, long epoch) {
+    JobSpec.Builder spec = log.getSpec().toBuilder();
+    spec.getUnprovenRequirementsBuilderList().stream()
+        .filter(unproven -> unproven.getName().equals(KeyOrderChecks.PAIRED_UPDATES))
+        .forEach(unproven -> unproven.setLastEpoch(epoch));
+    log.setSpec(spec.build());
+    log.getSinks().stream()
+        .filter(sink -> isUpsert(sink.getSpec()))
+        .forEach(sink -> sink.getReaders().endGeneration());
   }
 
   private void checkStart(LogState log, TruncationPoints start, SinkSpec sink, String advice) {

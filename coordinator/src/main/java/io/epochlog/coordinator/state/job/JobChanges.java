@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state.job;
 
+import io.epochlog.rpc.KeyOrderChecks;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Iterables;
@@ -152,6 +153,10 @@ public final class JobChanges {
       setSourceOptions(log, request.getSourceOptionsList());
     }
     createHistory(log, request).storeEpochs();
+    if (request.getUnprovenRequirementsList().contains(KeyOrderChecks.PAIRED_UPDATES)
+        && state.getFeatureLevel().isAtLeast(FeatureLevel.V0_5)) {
+      log.getAttempts().recordFirstUpsertSink();
+    }
     if (log.getSpec().hasSource()
         && !log.hasInputEnded()
         && !collectSourceArguments(log).equals(previousArguments)) {
