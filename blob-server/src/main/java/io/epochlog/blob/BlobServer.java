@@ -167,7 +167,8 @@ public final class BlobServer {
   private CompletableFuture<Reply> handleAppend(AppendBlobRequest request, ByteBuf frames) {
     checkReceiver(request.getNodeId());
     return appends
-        .appendFrames(new BlobId(request.getBlobId()), request.getWriterToken(), request.getOffset(), frames)
+        .appendFrames(
+            new BlobId(request.getBlobId()), request.getWriterToken(), request.getOffset(), frames)
         .thenApply(
             ignored ->
                 new Reply(

@@ -117,7 +117,8 @@ final class TestCluster implements AutoCloseable {
     return appendBytes(node, id, /* writerToken= */ 1, offset, bytes);
   }
 
-  CompletableFuture<Void> appendBytes(Replica node, long id, long writerToken, long offset, byte[] bytes) {
+  CompletableFuture<Void> appendBytes(
+      Replica node, long id, long writerToken, long offset, byte[] bytes) {
     ByteBuf frames = Unpooled.wrappedBuffer(bytes);
     return callOnLoop(
         () ->

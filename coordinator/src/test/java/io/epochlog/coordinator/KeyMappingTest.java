@@ -354,7 +354,8 @@ class KeyMappingTest extends ExternalRunFixture {
   }
 
   private void commitNewRanges(int rowCount) {
-    last = prepareAndClose(last.getRunId(), last.toBuilder().setKeyMapping(HASHED).build(), rowCount);
+    last =
+        prepareAndClose(last.getRunId(), last.toBuilder().setKeyMapping(HASHED).build(), rowCount);
     commitCheckpoint(last.toBuilder().setMayMoveKeys(true).setHasOnlyNewRanges(true).build());
   }
 

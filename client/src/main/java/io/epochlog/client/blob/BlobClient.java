@@ -62,7 +62,12 @@ public final class BlobClient {
    * @return the duration of the node's last write and fsync
    */
   public CompletableFuture<Duration> appendFrames(
-      Replica replica, BlobId blobId, long writerToken, long offset, ByteBuf frames, Duration timeout) {
+      Replica replica,
+      BlobId blobId,
+      long writerToken,
+      long offset,
+      ByteBuf frames,
+      Duration timeout) {
     Request request =
         Request.newBuilder()
             .setAppendBlob(

@@ -268,10 +268,13 @@ public final class LogClient implements AutoCloseable {
             cuts,
             hasHashedVnodes ? HASHED_VNODES : KeyMapping.getDefaultInstance(),
             /* endsRun= */ false);
-    if (!next.toMessage().getMayMoveKeys() && !next.listWriterRanges().equals(previous.listWriterRanges())) {
+    if (!next.toMessage().getMayMoveKeys()
+        && !next.listWriterRanges().equals(previous.listWriterRanges())) {
       // A key that is hashed within its writer's range has another vnode now, also if its first
       // row comes in a later checkpoint.
-      next = new Checkpoint(next.toMessage().toBuilder().setMayMoveKeys(true).setHasOnlyNewRanges(true).build());
+      next =
+          new Checkpoint(
+              next.toMessage().toBuilder().setMayMoveKeys(true).setHasOnlyNewRanges(true).build());
     }
     CheckpointLocation location =
         CheckpointLocation.newBuilder().setEpoch(next.getEpoch()).setName(storeId).build();

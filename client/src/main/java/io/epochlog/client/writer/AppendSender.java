@@ -1,10 +1,10 @@
 package io.epochlog.client.writer;
 
-import io.epochlog.rpc.proto.WriterId;
 import com.google.common.hash.Hashing;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.Collection;
 

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.blobs;
 
-import java.util.Optional;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Lists;
@@ -30,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Allocates, repairs, moves and reclaims blobs. */

@@ -253,7 +253,8 @@ final class DiskBudget {
 
   /**
    * Gives each job its demand up to {@code level}, and at least its floor. A job that needs more
-   * then competes with the jobs whose caps exceed {@code shareLevel}, which are out of reach anyway.
+   * then competes with the jobs whose caps exceed {@code shareLevel}, which are out of reach
+   * anyway.
    */
   private long[] assignBytes(long totalBytes, long[] floors, long level, long shareLevel) {
     long[] assigned = mapJobs(job -> Math.max(floors[job], Math.min(level, demands[job])));
@@ -261,7 +262,8 @@ final class DiskBudget {
     if (Arrays.equals(needs, demands)) {
       return assigned;
     }
-    long[] kept = mapJobs(job -> jobs.get(job).capBytes() <= shareLevel ? assigned[job] : floors[job]);
+    long[] kept =
+        mapJobs(job -> jobs.get(job).capBytes() <= shareLevel ? assigned[job] : floors[job]);
     long needLevel =
         findLevel(totalBytes - computeNextJobShare(totalBytes, level), kept, needs, false);
     return mapJobs(job -> Math.max(kept[job], Math.min(needLevel, needs[job])));

@@ -151,7 +151,9 @@ final class JobStatusReporter {
             .setLagMs(log.getBacklogRows(sink) == 0 ? 0 : computeLagMillis(truncatedEpoch))
             .setCommittedRowsPerSecond(entry.committedRows().getRatePerSecond());
     entry.readers().describeSinkTasks(status);
-    if (status.getLastError().isEmpty() && !sink.getSpec().getConsumer() && !log.isDelivered(sink)) {
+    if (status.getLastError().isEmpty()
+        && !sink.getSpec().getConsumer()
+        && !log.isDelivered(sink)) {
       blobs.describeSinkTaskWait().ifPresent(status::setLastError);
     }
     describeKeyOrderCheck(sink.getSpec(), status);

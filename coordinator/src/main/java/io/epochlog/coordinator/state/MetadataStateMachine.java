@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import io.epochlog.coordinator.state.external.Attempt;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
@@ -24,6 +23,7 @@ import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.blob.BlobTable;
+import io.epochlog.coordinator.state.external.Attempt;
 import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.job.JobChanges;
 import io.epochlog.coordinator.state.job.JobCommands;

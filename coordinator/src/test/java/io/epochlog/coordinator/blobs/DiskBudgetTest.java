@@ -1,11 +1,11 @@
 package io.epochlog.coordinator.blobs;
 
-import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.blobs.DiskBudget.Usage;
 import io.epochlog.testing.ExpectedFailure;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -249,7 +249,8 @@ class DiskBudgetTest {
   }
 
   private static Usage createShardedUsage(long usedBytes) {
-    return new Usage(800, usedBytes, /* undeliveredBytes= */ usedBytes / 4, 0, 0, 0, 0, 0, 0, false);
+    return new Usage(
+        800, usedBytes, /* undeliveredBytes= */ usedBytes / 4, 0, 0, 0, 0, 0, 0, false);
   }
 
   private static Usage createStagingUsage(long stagedBytes) {

@@ -31,7 +31,8 @@ class LostZoneBudgetTest {
 
   @Test
   void admitsAJobUpToItsShareAfterRepairsHaveFilledTheOtherZones() {
-    DiskBudget.Allocation allocation = computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, 0, 0, false));
+    DiskBudget.Allocation allocation =
+        computeAllocation(new Usage(4096, 0, 0, 0, 0, 0, 0, 0, 0, false));
 
     assertThat(allocation.availableBytes()).isEqualTo(MINIMUM_LIMIT_KIB);
     ExpectedFailure.assertFailsWith(

@@ -1,29 +1,29 @@
 package io.epochlog.coordinator.state;
 
-import io.epochlog.testing.ExpectedFailure;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.epochlog.coordinator.state.external.ExternalLog;
-import io.epochlog.rpc.proto.ChangeJobRequest;
-import io.epochlog.rpc.proto.SinkStart;
-import io.epochlog.rpc.proto.SinkSpec;
-import io.epochlog.rpc.KeyOrderChecks;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.proto.ChainsRecord;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommitCuts;
 import io.epochlog.coordinator.proto.OpenWriter;
+import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.KeyOrderChecks;
+import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.rpc.proto.KeyMapping;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.SinkStart;
 import io.epochlog.rpc.proto.SubmitJobRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterId;
+import io.epochlog.testing.ExpectedFailure;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
@@ -122,10 +122,18 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
 
   private SinkSpec addUpsertSink() {
     NewSink.Builder sink = createSink(new UUID(7, 3).toString());
-    sink.getSpecBuilder().getConnectorBuilder().addOptionsBuilder().setKey("mode").addValues("upsert");
+    sink.getSpecBuilder()
+        .getConnectorBuilder()
+        .addOptionsBuilder()
+        .setKey("mode")
+        .addValues("upsert");
     ChangeJobRequest.Builder change =
         ChangeJobRequest.newBuilder().addUnprovenRequirements(KeyOrderChecks.PAIRED_UPDATES);
-    change.getAddSinkBuilder().setJobName("external").setSink(sink).setStart(SinkStart.START_AT_LATEST);
+    change
+        .getAddSinkBuilder()
+        .setJobName("external")
+        .setSink(sink)
+        .setStart(SinkStart.START_AT_LATEST);
     applyCommand(Command.newBuilder().setChangeJob(change));
     return sink.getSpec();
   }
@@ -136,7 +144,10 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
 
   private void openWriter(int shardCount) {
     NewSink.Builder sink = createSink(new UUID(7, 2).toString());
-    sink.getSpecBuilder().setShardCount(shardCount).setMaxConnections(2).addInputRequirements("KEY_ORDER");
+    sink.getSpecBuilder()
+        .setShardCount(shardCount)
+        .setMaxConnections(2)
+        .addInputRequirements("KEY_ORDER");
     applyCommand(
         Command.newBuilder()
             .setSubmitJob(

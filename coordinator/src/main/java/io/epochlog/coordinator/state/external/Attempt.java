@@ -162,7 +162,9 @@ public final class Attempt {
     lastCutBeforeUpsertSink = lastStagedCut;
   }
 
-  /** Returns whether the uncommitted cut {@code number} was staged before the job's upsert sinks. */
+  /**
+   * Returns whether the uncommitted cut {@code number} was staged before the job's upsert sinks.
+   */
   boolean precedesUpsertSink(long number) {
     return number > lastCommittedCut && number <= lastCutBeforeUpsertSink;
   }

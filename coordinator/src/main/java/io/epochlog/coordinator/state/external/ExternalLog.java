@@ -45,7 +45,7 @@ import java.util.function.Predicate;
  * epoch; see {@link CheckpointChains} and {@link AttemptReclaimer}.
  */
 public final class ExternalLog {
-  private static final String RESTORE_ADVICE =
+  static final String RESTORE_ADVICE =
       "restore the newest checkpoint or savepoint, or submit a new job with new tables, because the sinks would get rows twice or miss some";
 
   private final LogState log;
@@ -126,47 +126,17 @@ public final class ExternalLog {
     chains.checkNoStoredSuccessor(checkpoint.getSender(), epoch, log.getSpec().getName());
   }
 
-  /**
-   * Precedes the proposal to prepare a checkpoint. A new one that depends on lost commands could
-   * not be restored, and would replace one that can.
-   */
+  /** Precedes the proposal to prepare {@code checkpoint}, and so needs no feature level. */
   public void checkNewCheckpoint(ExternalCheckpoint checkpoint) {
-    if (checkpoint.getSender().getIsStored()) {
-      return;
-    }
     long epoch = checkpoint.getId().getEpoch();
-    long historyId =
-        log.getAcceptedLosses().isEmpty() ? 0 : log.getAcceptedLosses().getLast().getNextHistoryId();
-    for (StagedCutMessage cut : checkpoint.getSegmentsList()) {
-      long number = cut.getWriter().getGeneration();
-      Attempt attempt = attempts.findAttempt(number);
-      require(
-          number >= historyId
-              || (attempt != null && cut.getSegmentNumber() <= attempt.getLastCommittedCut()),
-          ErrorCode.FENCED,
-          "the coordinators have lost checkpoints since writer attempt %d of job %s was opened; restore the last stored checkpoint and open new writers",
-          number,
-          log.getSpec().getName());
+    if (!checkpoint.getSender().getIsStored()) {
+      LostCommandCheck.checkCheckpoint(log, checkpoint);
+      if (!recordsEvidence
+          && epoch > log.getCommittedEpoch().value()
+          && hasOpenUpdate(checkpoint)) {
+        OpenUpdateEpochs.requireNoUpsertSink(log, epoch);
+      }
     }
-    require(
-        checkpoint.getSender().getRunId() != 0 || epoch - 1 <= findLastKnownEpoch(),
-        ErrorCode.FAILED_PRECONDITION,
-        "job %s is at epoch %s and has no record of epoch %d, which precedes the new checkpoint; %s",
-        log.getSpec().getName(),
-        log.getCommittedEpoch(),
-        epoch - 1,
-        RESTORE_ADVICE);
-    // At higher levels the command refuses it.
-    if (!recordsEvidence && epoch > log.getCommittedEpoch().value() && hasOpenUpdate(checkpoint)) {
-      OpenUpdateEpochs.requireNoUpsertSink(log, epoch);
-    }
-  }
-
-  /** Returns the highest epoch that is committed or may be stored. */
-  private long findLastKnownEpoch() {
-    return attempts.listAttempts().stream()
-        .mapToLong(Attempt::getLastPreparedEpoch)
-        .reduce(Math.max(log.getCommittedEpoch().value(), chains.getLastPreparedEpoch()), Math::max);
   }
 
   /**
@@ -339,16 +309,7 @@ public final class ExternalLog {
       checkKeyMapping(checkpoint);
       recordOpenUpdate(checkpoint, /* isStored= */ false);
     }
-    if (!hasCheckedUpdates(checkpoint)) {
-      chains.getOpenUpdates().addUncheckedEpoch();
-    }
-    if (checkpoint.getSegmentsList().stream()
-        .anyMatch(
-            cut ->
-                !cut.hasLastOpenUpdateSegment()
-                    && getAttempt(cut).precedesUpsertSink(cut.getSegmentNumber()))) {
-      OpenUpdateEpochs.extendSinkCheck(log, checkpoint.getId().getEpoch());
-    }
+    chains.getOpenUpdates().recordCommit(log, checkpoint, committing);
 
     boolean mayMoveKeys =
         checkpoint.getMayMoveKeys()
@@ -396,7 +357,7 @@ public final class ExternalLog {
     if (hasOpenUpdate(checkpoint)) {
       chains.getOpenUpdates().addEpoch(log, checkpoint.getId().getEpoch(), isStored);
     }
-    if (hasCheckedUpdates(checkpoint)) {
+    if (OpenUpdateEpochs.hasCheckedUpdates(checkpoint)) {
       chains.getOpenUpdates().addCheckedEpoch(checkpoint.getId().getEpoch());
     }
   }
@@ -404,10 +365,6 @@ public final class ExternalLog {
   private boolean hasOpenUpdate(ExternalCheckpoint checkpoint) {
     return checkpoint.getSegmentsList().stream()
         .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedCut());
-  }
-
-  private static boolean hasCheckedUpdates(ExternalCheckpoint checkpoint) {
-    return checkpoint.getSegmentsList().stream().allMatch(cut -> cut.hasLastOpenUpdateSegment());
   }
 
   private void checkKeyMapping(ExternalCheckpoint checkpoint) {

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state.external;
 
-import io.epochlog.rpc.proto.JobSpec;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.proto.ChainsRecord;
@@ -9,9 +8,13 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ExternalCheckpoint;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.StagedCutMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UnprovenRequirement;
+import java.util.List;
 
 /**
  * Keeps upsert sinks from the epochs that end between an UPDATE_BEFORE and its UPDATE_AFTER. Such a
@@ -54,9 +57,22 @@ public final class OpenUpdateEpochs {
     firstCheckedEpoch = firstCheckedEpoch == 0 ? epoch : firstCheckedEpoch;
   }
 
-  /** Records the commit of a cut that does not state it. */
-  void addUncheckedEpoch() {
-    firstCheckedEpoch = 0;
+  static boolean hasCheckedUpdates(ExternalCheckpoint checkpoint) {
+    return checkpoint.getSegmentsList().stream().allMatch(cut -> cut.hasLastOpenUpdateSegment());
+  }
+
+  /** Records the cuts that do not state it, before {@code committing} give up their segments. */
+  void recordCommit(LogState log, ExternalCheckpoint checkpoint, List<Attempt> committing) {
+    for (int index = 0; index < committing.size(); index++) {
+      StagedCutMessage cut = checkpoint.getSegments(index);
+      if (!cut.hasLastOpenUpdateSegment()) {
+        firstCheckedEpoch = 0;
+        if (committing.get(index).precedesUpsertSink(cut.getSegmentNumber())) {
+          extendSinkCheck(log, checkpoint.getId().getEpoch());
+          return;
+        }
+      }
+    }
   }
 
   /** Refuses an upsert sink that would read such an epoch from {@code start}. */
@@ -95,7 +111,7 @@ public final class OpenUpdateEpochs {
   }
 
   /** Makes the upsert sinks check the rows through {@code epoch}, whose cuts precede them. */
-  static void extendSinkCheck(LogState log, long epoch) {
+  private static void extendSinkCheck(LogState log, long epoch) {
     JobSpec.Builder spec = log.getSpec().toBuilder();
     spec.getUnprovenRequirementsBuilderList().stream()
         .filter(unproven -> unproven.getName().equals(KeyOrderChecks.PAIRED_UPDATES))

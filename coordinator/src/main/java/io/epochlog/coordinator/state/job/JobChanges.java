@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state.job;
 
-import io.epochlog.rpc.KeyOrderChecks;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.Iterables;
@@ -15,6 +14,7 @@ import io.epochlog.coordinator.state.sink.SinkRemoval;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ConnectorOption;
 import io.epochlog.rpc.proto.ConnectorSpec;
