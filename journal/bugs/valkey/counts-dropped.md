@@ -6,8 +6,10 @@
 
 **Fix.** A takeover deletes only the entries of its own key space if the prefix has another. Counts are additive, so a script adds up a count over all hashes that have it, which a registry lists. That also repairs the counts of an earlier replacement, as each group changes.
 
+**Selected counts.** Another independent model tester replaced a query by one that adds or removes `count(v)` beside `sum(v)`, with the same result. The planner uses a selected count instead of an internal one, so the count moved between the group's hash and the hash of counts. The registry now lists the locations of each sum's counts, fields included, and a script adds them up when a sum is 0. A count of an earlier query whose field a later one fills with something else is left out.
+
 **Not chosen.** Refusing such a replacement refuses ordinary use. New names for the hashes would discard the stored counts.
 
-**Cost.** One `HGETALL` for each script with counts, and one `HGET` for each key and further list. Deleting from a shared hash blocks the server once for its length. Not measured.
+**Cost.** One `HKEYS` for each script with counts, and one `HGET` for each further location of a sum that is 0. Deleting from a shared hash blocks the server once for its length. Not measured.
 
-**Test.** `SuccessionTest.deletesOnlyTheCountsOfItsOwnKeySpace`, `continuesTheCountsOfASinkWithOtherSums`
+**Test.** `SuccessionTest.deletesOnlyTheCountsOfItsOwnKeySpace`, `continuesTheCountsOfASinkWithOtherSums`, `continuesCountsThatOnlyOneOfTwoQueriesSelects`

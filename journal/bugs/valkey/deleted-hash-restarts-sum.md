@@ -4,14 +4,20 @@
 
 **Cause.** The script took an absent hash for a new key.
 
-**Fix.** A grouped sink lists each key that it creates. A row for a listed key without a hash stops the sink before the script's first write. A sink that empties a hash removes its entry. Release 0.4.0 would not, so the list starts at feature level 0.5, and lacks the keys from before.
+**Fix.** A grouped sink lists each key that it creates. A row for a listed key without a hash stops the sink before the script's first write. A sink that empties a hash removes its entry. Release 0.4.0 would not, so the list starts at feature level 0.5, and gains an earlier key at its next row.
 
 **Not fixed.** A hash that another client changes or restores. A copy or a digest of each row would show that, but these writers change a hash rightly and would not update it: a job of another cluster on release 0.4.0 that shares the prefix, and an operator who corrects a key as an error asks. The sink sees the same hash in each case. Expected failure: `ServerFaultTest.stopsAtASumThatAnotherClientHasRestored`.
 
-An independent model tester also showed that a deleted hash goes unnoticed if another sink of the prefix creates it again first, because the list does not say whose fields existed. No fix was tried. Expected failure: `stopsAtADeletedSumWhoseHashAnotherWriterHasCreatedAgain`.
+**Shared prefixes.** An independent model tester showed three faults of a list that did not say whose fields existed. A key's entry now maps each grouped sink that has written it to one of that sink's fields.
+
+| Fault | Now |
+|---|---|
+| A deleted hash went unnoticed if another sink created it again first. | The sink misses its own field, and stops. |
+| An upsert of only nulls emptied a hash and left its entry, so the next sum stopped. | A script that removes a listed field updates the entry. |
+| A job that was dropped, had its hashes deleted and was loaded again stopped, if another job shared the prefix. | A claim with a new replay permit marks the ended sinks that nothing continues. Their missing fields are no loss, and the counts of a key that only they have written start again. |
 
 That tester also followed the error's advice, and got 0 for a sum of only nulls, because the key's internal counts remained. The error now names their hash too, and says to remove the list of missing keys (`SuccessionTest.namesTheCountsOfADeletedHashInItsAdvice`).
 
-**Cost.** For scripts of 128 keys with a count and a sum, on a busy machine, three alternating runs of 128,000 keys: a new key took 6.1 to 7.2 µs in the server instead of 4.8 to 5.3, and an existing one 4.4 to 5.8 µs instead of 5.6 to 5.7. The list takes one hash field for each key.
+**Cost.** For scripts of 128 keys with a count and a sum, on a busy machine, three alternating runs of 128,000 keys: a new key took 6.1 to 7.2 µs in the server instead of 4.8 to 5.3, and an existing one 4.4 to 5.8 µs instead of 5.6 to 5.7. The list takes one hash field for each key, with 13 bytes and a field name for each sink. With those entries, in three more alternating runs at a load average above 150, a new key took 8.1 to 9.3 µs instead of 7.9 to 11.6, and an existing one 4.7 to 8.1 µs instead of 6.2 to 8.2.
 
-**Test.** `ServerFaultTest.stopsAtASumThatAnotherClientHasDeletedOrExpired`, `continuesAKeyThatAnotherSinkHasDeleted`, `recordsNoKeyBeforeTheFinalization`
+**Test.** `ServerFaultTest.stopsAtASumThatAnotherClientHasDeletedOrExpired`, `stopsAtADeletedSumWhoseHashAnotherWriterHasCreatedAgain`, `stopsAtADeletedSumThatItHasContinuedSinceTheFinalization`, `continuesAKeyThatAnotherSinkHasEmptied`, `recordsNoKeyBeforeTheFinalization`; `SuccessionTest.rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob`, `stopsAtADeletedHashOfAReplacedSinkDespiteAReplayPermit`

@@ -72,7 +72,7 @@ final class CommitScript {
     }
     columnDefinitions =
         packValues(
-            fieldNames, functionNames, sumCounts, options.listCountNames(), options.recordsKeys());
+            fieldNames, functionNames, sumCounts, options.recordsKeys(), KeyList.formatTag(claim.sinkId().toString()));
     String progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
     // claim.lua deletes the hash of this name.
     String stagingName = progressKey + ":staged:" + token;
@@ -86,7 +86,7 @@ final class CommitScript {
             PositionFilter.formatMovedKey(keySpace, claim.logId()),
             CountLayouts.formatRegistryKey(keySpace),
             stagingName,
-            keySpace.formatCreatedKeysKey());
+            KeyList.formatListKey(keySpace), KeyList.formatReplayedKey(keySpace));
   }
 
   /** Returns the states that the keys of {@code changes} have after the staged parts. */
@@ -208,7 +208,7 @@ final class CommitScript {
     };
   }
 
-  static byte[] packValues(Object... values) {
+  static byte[] packValues(@Nullable Object... values) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     // It only buffers. The streams of the JDK take a lock for each byte.
     CodedOutputStream output = CodedOutputStream.newInstance(bytes);

@@ -1,5 +1,17 @@
 package io.epochlog.connector.valkey;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.IdentityHashMap;
+import java.util.HashSet;
+import java.util.Collections;
+import java.util.ArrayList;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.core.schema.Column;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.Aggregation;
+import com.google.common.base.Strings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.rpc.proto.JobRecord;
@@ -13,52 +25,112 @@ import java.util.Optional;
 import redis.clients.jedis.Jedis;
 
 /**
- * The hashes with the internal counts of a key space. Each list of counts has its own hash, so a
- * sink with another query adds to another one. A group's count is the sum over all these hashes,
- * which {@code commit.lua} finds in a registry.
+ * Where the sinks of a key space count the rows of a group and the values of each sum. A count that
+ * a query selects is a field of the group's hash, and each list of internal counts has a hash of
+ * its own. A group's count is the total over all locations, which {@code counts.lua} finds in a
+ * registry.
  */
 final class CountLayouts {
+  /**
+   * One sink's part of a count.
+   *
+   * @param sumName the sum whose values are counted, or null for the count of rows
+   * @param countsKey null if the count is in {@code field}
+   * @param position that among the internal counts, from 1
+   */
+  private record Location(
+      @Nullable String sumName, @Nullable String countsKey, int position, @Nullable String field) {}
+
   private CountLayouts() {}
 
-  /** Returns the name of the hash that has the count names of each hash of counts. */
+  /** Returns the name of the hash that maps each packed location to its hash of counts, or "". */
   static String formatRegistryKey(KeySpace keySpace) {
-    return keySpace.formatMetadataKey("count-layouts", Integer.toString(keySpace.keyColumnCount()));
+    return keySpace.formatMetadataKey(
+        "count-locations", Integer.toString(keySpace.keyColumnCount()));
   }
 
   static String formatCountsKey(KeySpace keySpace, List<String> countNames) {
     return keySpace.formatMetadataKey("counts", String.join(",", countNames));
   }
 
-  /** Includes the hashes of other writers, because release 0.4.0 has registered none. */
+  /** Includes the locations of other writers, because release 0.4.0 has registered none. */
   static void registerLayouts(Jedis client, ValkeyOptions options) throws IOException {
-    if (!options.listCountNames().isEmpty()) {
-      byte[] registryKey = formatRegistryKey(options.keySpace()).getBytes(UTF_8);
-      readLayouts(client, options)
-          .forEach(
-              (key, names) ->
-                  client.hset(registryKey, key.getBytes(UTF_8), CommitScript.packValues(names)));
+    if (listOwnLocations(options).isEmpty()) {
+      return;
     }
+    Map<byte[], byte[]> entries = new IdentityHashMap<>();
+    for (Location location : readLocations(client, options)) {
+      entries.put(
+          CommitScript.packValues(
+              location.sumName, location.countsKey, location.position, location.field),
+          Strings.nullToEmpty(location.countsKey).getBytes(UTF_8));
+    }
+    client.hset(formatRegistryKey(options.keySpace()).getBytes(UTF_8), entries);
   }
 
-  /** Returns the count names of the sink and of the recorded writers, by their hash's name. */
-  static Map<String, List<String>> readLayouts(Jedis client, ValkeyOptions options)
+  /** Returns the names of all hashes of internal counts. */
+  static Set<String> readCountsKeys(Jedis client, ValkeyOptions options) throws IOException {
+    Set<String> keys = new HashSet<>(client.hvals(formatRegistryKey(options.keySpace())));
+    readLocations(client, options)
+        .forEach(location -> keys.add(Strings.nullToEmpty(location.countsKey)));
+    keys.remove("");
+    return keys;
+  }
+
+  /** Returns the locations of the sink and of the recorded writers. */
+  private static Set<Location> readLocations(Jedis client, ValkeyOptions options)
       throws IOException {
     KeySpace keySpace = options.keySpace();
-    Map<String, List<String>> namesByKey = new HashMap<>();
-    namesByKey.put(options.formatCountsKey(), options.listCountNames());
+    Set<Location> locations = new HashSet<>(listOwnLocations(options));
     for (RecordedWriter writer : RecordedWriter.readWriters(client, keySpace)) {
       Optional<JobRecord> input =
           writer.getKeySpace().equals(keySpace) ? writer.readInput(client) : Optional.empty();
       for (TargetRecord target : input.map(JobRecord::getTargetsList).orElse(List.of())) {
-        List<String> names =
-            target.getSpec().getConnector().getQuery().getColumnsList().stream()
-                .filter(QueryColumn::getInternal)
-                .map(QueryColumn::getName)
-                .toList();
-        namesByKey.put(formatCountsKey(keySpace, names), names);
+        ConnectorSpec sink = target.getSpec().getConnector();
+        locations.addAll(
+            listLocations(
+                keySpace,
+                sink.getQuery().getColumnsList().stream().map(QueryColumn::getName).toList(),
+                new ConnectorOptions(sink).findAggregation()));
       }
     }
-    namesByKey.values().removeIf(List::isEmpty);
-    return namesByKey;
+    return locations;
+  }
+
+  private static List<Location> listOwnLocations(ValkeyOptions options) {
+    return listLocations(
+        options.keySpace(),
+        options.schema().columns().stream().map(Column::name).toList(),
+        options.aggregation());
+  }
+
+  private static List<Location> listLocations(
+      KeySpace keySpace, List<String> names, Optional<Aggregation> aggregation) {
+    List<Aggregation.MergedColumn> columns = aggregation.map(Aggregation::columns).orElse(List.of());
+    List<String> countNames =
+        IntStream.range(0, columns.size())
+            .filter(index -> columns.get(index).isInternal())
+            .mapToObj(names::get)
+            .toList();
+    List<Location> locations = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      Aggregation.SumCounts counts = columns.get(index).sumCounts().orElse(null);
+      if (counts != null) {
+        Collections.addAll(
+            locations,
+            locateCount(keySpace, countNames, null, names.get(counts.rowCountIndex())),
+            locateCount(
+                keySpace, countNames, names.get(index), names.get(counts.valueCountIndex())));
+      }
+    }
+    return locations;
+  }
+
+  private static Location locateCount(
+      KeySpace keySpace, List<String> countNames, @Nullable String sumName, String name) {
+    int position = countNames.indexOf(name) + 1;
+    return position == 0
+        ? new Location(sumName, null, 0, name)
+        : new Location(sumName, formatCountsKey(keySpace, countNames), position, null);
   }
 }

@@ -35,11 +35,6 @@ record KeySpace(String prefix, int keyColumnCount) {
     return formatMetadataKey("progress", sinkId);
   }
 
-  /** Returns the name of the hash that lists the keys which grouped sinks have created. */
-  String formatCreatedKeysKey() {
-    return formatMetadataKey("keys", Integer.toString(keyColumnCount));
-  }
-
   /** Returns the name of the hash with the metadata of {@code kind} that {@code scope} shares. */
   String formatMetadataKey(String kind, String scope) {
     return RESERVED_PREFIX + kind + ":" + scope + ":" + prefix;

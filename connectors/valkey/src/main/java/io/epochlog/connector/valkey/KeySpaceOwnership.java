@@ -95,10 +95,14 @@ final class KeySpaceOwnership {
     WriterRecord record = own.map(RecordedWriter::record).orElse(WriterRecord.getDefaultInstance());
     if (context.adoption().getReplayPermitCount() > record.getAdoption().getReplayPermitCount()) {
       JobRecord job = OwnershipChecks.fetchExemptJob(claim);
-      List<JobRecord> catalog =
-          own.isPresent() || others.isEmpty() ? List.of() : context.catalog().listJobs();
-      List<RecordedWriter> displaced = listEndedWithoutKeys(others, catalog);
-      return tryStoreRecord(job, displaced, own.isEmpty() && displaced.size() == others.size())
+      List<JobRecord> catalog = others.isEmpty() ? List.of() : context.catalog().listJobs();
+      List<RecordedWriter> displaced =
+          own.isPresent() ? List.of() : listEndedWithoutKeys(others, catalog);
+      return tryStoreRecord(
+              job,
+              displaced,
+              KeyList.listReplayedWriters(claim, others, catalog),
+              own.isEmpty() && displaced.size() == others.size())
           && OwnershipChecks.hasAllInput(claim, job);
     }
     if (client.hexists(progressKey, FENCED_FIELD)) {
@@ -133,7 +137,7 @@ final class KeySpaceOwnership {
     }
     others.removeAll(displaced);
     checkPredecessors(others, start);
-    return tryStoreRecord(job, displaced, own.isEmpty() && others.isEmpty());
+    return tryStoreRecord(job, displaced, List.of(), own.isEmpty() && others.isEmpty());
   }
 
   /** Another shard's server lacks this shard's progress, which would look like lost writes. */
@@ -246,7 +250,7 @@ final class KeySpaceOwnership {
   }
 
   private boolean tryStoreRecord(
-      JobRecord job, List<RecordedWriter> displaced, boolean isOnlyWriter)
+      JobRecord job, List<RecordedWriter> displaced, List<RecordedWriter> replayed, boolean isOnlyWriter)
       throws SinkException, IOException {
     StaleMetadata stale =
         isOnlyWriter && !displaced.isEmpty()
@@ -279,6 +283,7 @@ final class KeySpaceOwnership {
         transaction.hdel(RecordedWriter.RECORDS_KEY, other.field());
         transaction.hdel(RecordedWriter.INPUTS_KEY, other.field());
       }
+      replayed.forEach(writer -> KeyList.markReplayed(transaction, writer));
       if (stale != null) {
         stale.deleteMetadata(transaction);
       }

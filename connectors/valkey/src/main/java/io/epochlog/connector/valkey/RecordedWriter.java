@@ -1,5 +1,7 @@
 package io.epochlog.connector.valkey;
 
+import io.epochlog.rpc.proto.TargetRecord;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.client.connector.ConnectorOptions;
@@ -84,15 +86,24 @@ record RecordedWriter(String field, WriterRecord record) {
 
   /** Returns whether {@code catalog} has this sink, and it has not ended. */
   boolean isPresentIn(List<JobRecord> catalog) {
+    return streamPresentSinkIds(catalog).anyMatch(record.getSinkId()::equals);
+  }
+
+  /** Returns whether a sink of this one's job, other than {@code ignoredId}, writes its prefix. */
+  boolean hasSuccessorIn(List<JobRecord> catalog, SinkId ignoredId) {
+    return streamPresentSinkIds(catalog).anyMatch(id -> !id.equals(ignoredId.toString()));
+  }
+
+  private Stream<String> streamPresentSinkIds(List<JobRecord> catalog) {
     return catalog.stream()
-        .filter(job -> !job.getDropped())
+        .filter(job -> !job.getDropped() && job.getLogId().equals(record.getLogId()))
         .flatMap(job -> job.getTargetsList().stream())
-        .anyMatch(
+        .filter(
             target ->
-                target.getSinkId().equals(record.getSinkId())
-                    && !target.hasLastEpoch()
+                !target.hasLastEpoch()
                     && new ConnectorOptions(target.getSpec().getConnector())
                         .getString("key_prefix", "")
-                        .equals(record.getTableName()));
+                        .equals(record.getTableName()))
+        .map(TargetRecord::getSinkId);
   }
 }

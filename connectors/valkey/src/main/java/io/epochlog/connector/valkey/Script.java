@@ -16,7 +16,7 @@ enum Script {
   CLAIM("claim.lua"),
   CLEAR("clear.lua"),
   TIMELINE("timeline.lua"),
-  COMMIT("merge.lua", "commit.lua");
+  COMMIT("arguments.lua", "merge.lua", "counts.lua", "key-list.lua", "commit.lua");
 
   private final String source;
   private final String digest;

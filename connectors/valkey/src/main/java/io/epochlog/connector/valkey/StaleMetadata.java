@@ -21,12 +21,11 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
       Jedis client, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
       throws IOException, SinkException {
     KeySpace keySpace = options.keySpace();
-    List<String> hashKeys = new ArrayList<>(CountLayouts.readLayouts(client, options).keySet());
-    hashKeys.addAll(client.hkeys(CountLayouts.formatRegistryKey(keySpace)));
+    List<String> hashKeys = new ArrayList<>(CountLayouts.readCountsKeys(client, options));
     // If the sinks themselves have deleted every key, those deletes still apply.
     List<String> statesKeys =
         VersionNames.listNames(options, claim).stream()
-            .map(name -> VersionFilter.formatStatesKey(options, name))
+            .map(name -> VersionFilter.formatStatesKey(options, name.field()))
             .toList();
     for (String statesKey : statesKeys) {
       if (VersionFilter.hasUndeletedKey(client, options, statesKey, stepListener)) {
@@ -52,6 +51,6 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
     } else {
       hashKeys.forEach(transaction::unlink);
     }
-    transaction.unlink(CountLayouts.formatRegistryKey(keySpace), keySpace.formatCreatedKeysKey());
+    transaction.unlink(CountLayouts.formatRegistryKey(keySpace), KeyList.formatListKey(keySpace), KeyList.formatReplayedKey(keySpace));
   }
 }

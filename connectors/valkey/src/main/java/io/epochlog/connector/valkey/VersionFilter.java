@@ -39,13 +39,13 @@ import redis.clients.jedis.resps.ScanResult;
 record VersionFilter(
     ValkeyOptions options,
     LogId logId,
-    List<String> versionNames,
+    List<VersionNames.Name> versionNames,
     @Nullable Supplier<KeyOrderRule> rules)
     implements ChangeFilter {
   private static final int TAG_BYTES = Long.BYTES;
 
   /** What a key has under one name of the version column. */
-  private record StoredVersion(Supplier<ByteString> state, Response<byte[]> field) {}
+  private record StoredVersion(Supplier<ByteString> state, Response<byte[]> field, boolean isReused) {}
 
   static String formatStatesKey(ValkeyOptions options, String versionName) {
     return options.keySpace().formatMetadataKey("versions", versionName);
@@ -77,7 +77,7 @@ record VersionFilter(
 
   @Override
   public String getStatesKey() {
-    return formatStatesKey(options, versionNames.getFirst());
+    return formatStatesKey(options, versionNames.getFirst().field());
   }
 
   @Override
@@ -139,7 +139,8 @@ record VersionFilter(
 
   private List<StoredVersion> requestVersions(Pipeline pipeline, ByteString key, KeyStates states) {
     List<StoredVersion> versions = new ArrayList<>();
-    for (String name : versionNames) {
+    for (VersionNames.Name versionName : versionNames) {
+      String name = versionName.field();
       Supplier<ByteString> state = () -> requireNonNull(states.statesByKey().get(key));
       if (!versions.isEmpty()) {
         Response<byte[]> former =
@@ -147,7 +148,7 @@ record VersionFilter(
         state = () -> former.get() == null ? ByteString.EMPTY : ByteString.copyFrom(former.get());
       }
       versions.add(
-          new StoredVersion(state, pipeline.hget(key.toByteArray(), name.getBytes(UTF_8))));
+          new StoredVersion(state, pipeline.hget(key.toByteArray(), name.getBytes(UTF_8)), versionName.isReused()));
     }
     return versions;
   }
@@ -158,7 +159,7 @@ record VersionFilter(
     ByteString state = ByteString.EMPTY;
     BigDecimal visibleVersion = null;
     for (StoredVersion stored : versions) {
-      BigDecimal version = stored.field.get() == null ? null : parseVersion(stored.field.get());
+      BigDecimal version = findVersion(stored);
       if (visibleVersion == null
           ? version != null || state.isEmpty() || (isUpsert(state) && !stored.state.get().isEmpty())
           : version != null && version.compareTo(visibleVersion) > 0) {
@@ -170,6 +171,21 @@ record VersionFilter(
     return state.startsWith(logTag)
         ? verifyHistory(history, visibleVersion)
         : adoptHistory(history, visibleVersion);
+  }
+
+  /** A reused field has a version only if a sink has written it together with its state. */
+  private @Nullable BigDecimal findVersion(StoredVersion stored) throws SinkException {
+    byte[] text = stored.field.get();
+    if (text == null || !stored.isReused) {
+      return text == null ? null : parseVersion(text);
+    }
+    KeyChange newest = decodeState(options, stored.state.get()).findNewest();
+    if (newest == null || newest.kind() != KeyChange.Kind.UPSERT) {
+      return null;
+    }
+    return ValueText.parseVersion(getVersionColumn().type(), text)
+        .filter(version -> version.compareTo(requireNonNull(newest.version())) == 0)
+        .orElse(null);
   }
 
   private boolean isUpsert(ByteString state) throws SinkException {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.valkey;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
@@ -141,14 +142,25 @@ class ServerFaultTest extends ValkeyFixture {
     client.del("card:a");
     client.hset("card:a", "owner", "other");
 
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to raise a throwable",
-        () -> assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "a", 2)::commitRows));
-    assertThat(client.hget("card:a", "v0")).isEqualTo("2");
+    assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "a", 2)::commitRows);
+    assertThat(client.hget("card:a", "v0")).isNull();
   }
 
   @Test
-  void continuesAKeyThatAnotherSinkHasDeleted() throws Exception {
+  void stopsAtADeletedSumThatItHasContinuedSinceTheFinalization() throws Exception {
+    openDriver(createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_4), SCHEMA)
+        .addRow(0, "a", 1)
+        .commitRows();
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 1).commitRows();
+    openClient().del("card:a");
+
+    assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "a", 2)::commitRows);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE", "INSERT"})
+  void continuesAKeyThatAnotherSinkHasEmptied(Operation operation) throws Exception {
     SinkDriver sums = openSumDriver();
     sums.addRow(0, "a", 1).commitRows();
     claimVnodes(
@@ -156,8 +168,9 @@ class ServerFaultTest extends ValkeyFixture {
                 new ValkeySinkFactory().createSink(createUpsertOptions(), SCHEMA),
                 SCHEMA,
                 new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES)))
-        .addChange(Operation.DELETE, 0, "a", null)
+        .addChange(operation, 0, "a", null)
         .commitRows();
+    assertThat(openClient().keys("epochlog:keys:*")).isEmpty();
 
     sums.addRow(0, "a", 2).commitRows();
 

@@ -1,5 +1,7 @@
 package io.epochlog.connector.valkey;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.UnaryOperator;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -97,6 +99,32 @@ class SuccessionTest extends ValkeyFixture {
     job.allowReplay();
     claimVnodes(job.createDriver(0)).addRow(0, "a", 15).commitRows();
     assertThat(openClient().exists("card:a")).as("under the former name again").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"renamed", "v1"})
+  void takesNoOtherColumnUnderAFormerNameForTheVersion(String versionName) throws Exception {
+    FakeCatalog.FakeJob job =
+        catalog.submitJob(createSchema("int64", "int64"), "a").addSink(createVersionedOptions());
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 9, 1000).commitRows();
+    QueryPlan.Builder plan = QueryPlan.newBuilder().addKey("id");
+    plan.addColumnsBuilder().setName("id").getValueBuilder().setColumnIndex(0);
+    plan.addColumnsBuilder().setName(versionName).getValueBuilder().setColumnIndex(1);
+    plan.addColumnsBuilder().setName("v0").getValueBuilder().setColumnIndex(2);
+    job.replaceSink(
+        createUpsertOptions().withOption("version_column", versionName).withQuery(plan.build()),
+        ReplacementKind.REPLACED);
+    job.allowReplay();
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    Jedis client = openClient();
+
+    driver.addRow(0, "a", 5, 1).commitRows();
+    assertThat(client.hget("card:a", "v0")).isEqualTo("9");
+    for (int version : new int[] {10, 12, 11}) {
+      driver.addRow(0, "a", version, 2000).commitRows();
+    }
+
+    assertThat(client.hget("card:a", versionName)).isEqualTo("12");
   }
 
   @Test
@@ -251,6 +279,80 @@ class SuccessionTest extends ValkeyFixture {
     assertThat(List.of("zero", "null", "later"))
         .map(key -> openClient().hget("card:" + key, "total"))
         .containsExactly("0", null, "0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_row_count, _count_total, _row_count, values",
+    "_row_count, values, _row_count, _count_total",
+    "_row_count, _count_total, rows, _count_total",
+    "rows, _count_total, _row_count, _count_total",
+    "rows, values, renamed_rows, renamed_values",
+    "rows, values, rows, values"
+  })
+  void continuesCountsThatOnlyOneOfTwoQueriesSelects(
+      String firstRows, String firstValues, String secondRows, String secondValues)
+      throws Exception {
+    CountedSum first = openCountedSum("a", firstRows, firstValues);
+    first.addRow(Operation.INSERT, "zero", 0).addRow(Operation.INSERT, "null", 5);
+    first.addRow(Operation.INSERT, "null", null).driver.commitRows();
+
+    CountedSum second = openCountedSum("b", secondRows, secondValues);
+    second.addRow(Operation.INSERT, "zero", null).addRow(Operation.DELETE, "null", 5);
+    second.addRow(Operation.INSERT, "later", 0).addRow(Operation.INSERT, "empty", null);
+    second.driver.commitRows();
+    first.addRow(Operation.INSERT, "later", null).addRow(Operation.DELETE, "empty", null);
+    first.driver.commitRows();
+
+    assertThat(List.of("zero", "null", "later", "empty"))
+        .map(key -> openClient().hget("card:" + key, "total"))
+        .containsExactly("0", null, "0", "0");
+  }
+
+  @Test
+  void rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    claimVnodes(dropped.createDriver(0))
+        .addRow(0, "own", 5, 1, 1)
+        .addRow(0, "null", null, 1, 0)
+        .addRow(0, "shared", 5, 1, 1)
+        .commitRows();
+    FakeCatalog.FakeJob other = catalog.submitJob(schema, "b").addSink(createSums(schema));
+    claimVnodes(other.createDriver(0))
+        .addRow(0, "other", 1, 1, 1)
+        .addRow(0, "shared", 1, 1, 1)
+        .commitRows();
+    other.replaceSink(createSums(schema), ReplacementKind.REPLACED);
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.del("card:own", "card:shared");
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    job.allowReplay();
+
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "own", 5, 1, 1).addRow(0, "null", null, 1, 0).commitRows();
+    assertThat(client.hget("card:own", "total")).isEqualTo("5");
+    driver.addRow(0, "own", null, 1, 0).addChange(Operation.DELETE, 0, "own", 5, 1, 1);
+    driver.addChange(Operation.DELETE, 0, "null", null, 1, 0).commitRows();
+    assertThat(client.hget("card:own", "total")).isNull();
+    assertThat(client.hget("card:null", "total")).isEqualTo("0");
+
+    assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "shared", 5, 1, 1)::commitRows);
+  }
+
+  @Test
+  void stopsAtADeletedHashOfAReplacedSinkDespiteAReplayPermit() throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(QueryColumn.Aggregate.SUM));
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 1).addRow(0, "b", 1).commitRows();
+    job.replaceSink(createGroupedOptions(QueryColumn.Aggregate.SUM), ReplacementKind.REPLACED);
+    job.allowReplay();
+    openClient().del("card:a");
+
+    assertFailure(
+        REJECTED,
+        "deleted or expired",
+        claimVnodes(job.createDriver(0)).addRow(0, "a", 2)::commitRows);
   }
 
   @Test
@@ -413,20 +515,51 @@ class SuccessionTest extends ValkeyFixture {
         List.of(names).subList(0, keyCount));
   }
 
-  /** Plans a nullable sum for each column outside the key that is no internal count. */
+  /** The driver of a sink with the columns {@code id} and {@code total}, and two counts. */
+  private record CountedSum(SinkDriver driver, boolean isRowCountFirst) {
+    CountedSum addRow(Operation operation, String key, @Nullable Integer value) {
+      int count = value == null ? 0 : 1;
+      driver.addChange(
+          operation, 0, key, value, isRowCountFirst ? 1 : count, isRowCountFirst ? count : 1);
+      return this;
+    }
+  }
+
+  /** A count is internal if its name starts with an underscore. */
+  private CountedSum openCountedSum(String splitId, String rowCountName, String valueCountName)
+      throws SinkException {
+    boolean isRowCountFirst = valueCountName.startsWith("_") || !rowCountName.startsWith("_");
+    Schema schema =
+        isRowCountFirst
+            ? createKeyedSchema(1, "id", "total", rowCountName, valueCountName)
+            : createKeyedSchema(1, "id", "total", valueCountName, rowCountName);
+    ConnectorOptions options = createSums(schema, rowCountName, _ -> valueCountName);
+    return new CountedSum(
+        claimVnodes(catalog.submitJob(schema, splitId).addSink(options).createDriver(0)),
+        isRowCountFirst);
+  }
+
   private ConnectorOptions createSums(Schema schema) {
+    return createSums(schema, "_row_count", name -> "_count_" + name);
+  }
+
+  /** Plans a nullable sum for each column outside the key that is no count. */
+  private ConnectorOptions createSums(
+      Schema schema, String rowCountName, UnaryOperator<String> valueCountNameBySum) {
     QueryPlan.Builder plan = QueryPlan.newBuilder();
     plan.getGroupingBuilder().setAcceptsRetractions(true);
     for (Column column : schema.columns()) {
       QueryColumn.Builder planned = plan.addColumnsBuilder().setName(column.name());
-      if (column.name().startsWith("_")) {
-        planned.setAggregate(QueryColumn.Aggregate.COUNT).setInternal(true);
+      String valueCountName = valueCountNameBySum.apply(column.name());
+      boolean isInternal = column.name().startsWith("_");
+      if (isInternal || List.of(rowCountName, valueCountName).contains(column.name())) {
+        planned.setAggregate(QueryColumn.Aggregate.COUNT).setInternal(isInternal);
       } else if (!schema.key().contains(column.name())) {
         planned
             .setAggregate(QueryColumn.Aggregate.SUM)
             .getSumCountsBuilder()
-            .setRowCountIndex(schema.findColumnIndex("_row_count"))
-            .setValueCountIndex(schema.findColumnIndex("_count_" + column.name()));
+            .setRowCountIndex(schema.findColumnIndex(rowCountName))
+            .setValueCountIndex(schema.findColumnIndex(valueCountName));
       }
     }
     return createOptions(server.getUrl()).withQuery(plan.build());
