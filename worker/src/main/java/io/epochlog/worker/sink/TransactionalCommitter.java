@@ -233,8 +233,9 @@ final class TransactionalCommitter implements Committer {
     long delayNanos = rateLimiter.computeDelayNanos();
     if (session.stream().isAtBoundary()
         && (step == null || delayNanos > MAX_BOUNDARY_DELAY_NANOS)) {
-      commitTransaction(
-          session, transaction, session.stream().getNextRowCount() > remainingRowCount);
+      // With a step left, the rate limit ends the transaction.
+      boolean isFull = step != null || session.stream().getNextRowCount() > remainingRowCount;
+      commitTransaction(session, transaction, isFull);
     } else if (step == null) {
       waitForReads(session.stream(), transaction);
     } else if (delayNanos > 0) {

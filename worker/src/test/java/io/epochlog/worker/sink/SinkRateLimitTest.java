@@ -1,5 +1,7 @@
 package io.epochlog.worker.sink;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -54,6 +56,24 @@ class SinkRateLimitTest extends SinkTaskFixture {
     runForSeconds(60);
 
     assertThat(sink.committedRowCount).isBetween(5500L, 6010L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 11})
+  void keepsUpWithInputBelowTheLimitUnderACommitInterval(int rowsPerVnode) {
+    commitIntervalMs = 10_000;
+    log.commitEpochs(20, rowsPerVnode);
+    startSinkTask();
+
+    for (int second = 0; second < 400; second++) {
+      log.commitEpochs(1, rowsPerVnode);
+      runForSeconds(1);
+    }
+
+    assertThat(sink.committedRowCount).isGreaterThanOrEqualTo(8L * rowsPerVnode * (420 - 15));
+    if (rowsPerVnode == 1) {
+      assertThat(sink.commitCount).as("commits of a sink that the limit does not delay").isLessThan(45);
+    }
   }
 
   @Test
