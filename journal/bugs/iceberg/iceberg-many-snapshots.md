@@ -12,6 +12,8 @@ That limit is for the sum of a worker's tables, and stops those above an equal s
 
 That check came after the load, so large tables that moved to one worker could still end it. A connection now counts the snapshots while it streams the metadata file, and stops before it loads them. That costs one more catalog client and read of the file for each committing connection. It was found by reading, and not shown on a worker.
 
+An independent model tester read that this check also refused an idle sink whose table had just reached the limit, so that it could not finish. The check before the load now allows an eighth more, which is below the 150,000 that delivered (`WriterMemoryTest.loadsATableThatTheSinkHasFilledToTheLimit`).
+
 **Open.** Iceberg's commit builds the whole list in memory, and the sink may not expire what readers need. That heap is outside the lane's limit. A REST catalog's table whose metadata file the worker cannot read is loaded without the count.
 
 **Rejected,** by reasoning: hiding old snapshots from Iceberg, and copying them into each new metadata file. It cannot help a REST catalog or a shared table, and each commit would still write the whole list, which is about 80 MB at the present limit.

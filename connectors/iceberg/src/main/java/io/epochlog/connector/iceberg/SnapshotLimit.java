@@ -29,10 +29,22 @@ final class SnapshotLimit {
    * equal share may always grow, so that a large one does not stop the others.
    */
   Optional<String> recordCount(PropertyKeys sink, int snapshotCount) {
+    return findExcess(sink, snapshotCount, maxCount);
+  }
+
+  /**
+   * Is {@link #recordCount} before a table is loaded. It allows an eighth more, so that a sink that
+   * has reached the limit can still read its progress.
+   */
+  Optional<String> recordCountBeforeLoad(PropertyKeys sink, int snapshotCount) {
+    return findExcess(sink, snapshotCount, maxCount + maxCount / 8);
+  }
+
+  private Optional<String> findExcess(PropertyKeys sink, int snapshotCount, long limit) {
     countsBySink.put(sink.progress(), snapshotCount);
     List<Integer> counts = List.copyOf(countsBySink.asMap().values());
     long totalCount = counts.stream().mapToLong(Integer::longValue).sum();
-    if (totalCount < maxCount || (long) snapshotCount * counts.size() < maxCount) {
+    if (totalCount < limit || (long) snapshotCount * counts.size() < limit) {
       return Optional.empty();
     }
     return Optional.of(

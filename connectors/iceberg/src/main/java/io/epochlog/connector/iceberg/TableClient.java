@@ -102,7 +102,7 @@ final class TableClient implements AutoCloseable {
         return;
       }
     }
-    Optional<String> excess = limit.recordCount(keys, snapshotCount);
+    Optional<String> excess = limit.recordCountBeforeLoad(keys, snapshotCount);
     if (excess.isPresent()) {
       throw new IllegalArgumentException(excess.get());
     }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -147,11 +148,28 @@ class WriterMemoryTest {
     }
   }
 
+  /** An idle sink needs no further snapshot. */
+  @Test
+  void loadsATableThatTheSinkHasFilledToTheLimit() throws Exception {
+    try (TableFixture fixture = new TableFixture(directory)) {
+      addSnapshots(fixture, 128);
+
+      assertThatCode(
+              () ->
+                  TableClient.checkSnapshotCount(
+                      IcebergOptions.parse(fixture.getOptions()),
+                      TableFixture.SCHEMA,
+                      new PropertyKeys(fixture.getSinkId()),
+                      new SnapshotLimit(1 << 20)))
+          .doesNotThrowAnyException();
+    }
+  }
+
   /** Tables of several workers can move to one, whose heap does not hold them all. */
   @Test
   void refusesATableWithTooManySnapshotsBeforeItLoadsThem() throws Exception {
     try (TableFixture fixture = new TableFixture(directory)) {
-      addSnapshots(fixture, 128);
+      addSnapshots(fixture, 144);
       IcebergOptions options = IcebergOptions.parse(fixture.getOptions());
       PropertyKeys keys = new PropertyKeys(fixture.getSinkId());
       // A full load would fail at these snapshots.
@@ -169,7 +187,7 @@ class WriterMemoryTest {
               () ->
                   TableClient.checkSnapshotCount(
                       options, TableFixture.SCHEMA, keys, new SnapshotLimit(1 << 20)))
-          .hasMessageContaining("it has 128 snapshots, and this worker's heap allows 128");
+          .hasMessageContaining("it has 144 snapshots, and this worker's heap allows 128");
     }
   }
 
