@@ -1,12 +1,12 @@
 package io.epochlog.worker.sink;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink task has a share of 100 rows a second. */
 class SinkRateLimitTest extends SinkTaskFixture {
@@ -72,7 +72,9 @@ class SinkRateLimitTest extends SinkTaskFixture {
 
     assertThat(sink.committedRowCount).isGreaterThanOrEqualTo(8L * rowsPerVnode * (420 - 15));
     if (rowsPerVnode == 1) {
-      assertThat(sink.commitCount).as("commits of a sink that the limit does not delay").isLessThan(45);
+      assertThat(sink.commitCount)
+          .as("commits of a sink that the limit does not delay")
+          .isLessThan(45);
     }
   }
 

@@ -72,7 +72,11 @@ final class CommitScript {
     }
     columnDefinitions =
         packValues(
-            fieldNames, functionNames, sumCounts, options.recordsKeys(), KeyList.formatTag(claim.sinkId().toString()));
+            fieldNames,
+            functionNames,
+            sumCounts,
+            options.recordsKeys(),
+            KeyList.formatTag(claim.sinkId().toString()));
     String progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
     // claim.lua deletes the hash of this name.
     String stagingName = progressKey + ":staged:" + token;
@@ -86,7 +90,8 @@ final class CommitScript {
             PositionFilter.formatMovedKey(keySpace, claim.logId()),
             CountLayouts.formatRegistryKey(keySpace),
             stagingName,
-            KeyList.formatListKey(keySpace), KeyList.formatReplayedKey(keySpace));
+            KeyList.formatListKey(keySpace),
+            KeyList.formatReplayedKey(keySpace));
   }
 
   /** Returns the states that the keys of {@code changes} have after the staged parts. */

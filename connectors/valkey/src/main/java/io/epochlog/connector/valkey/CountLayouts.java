@@ -1,27 +1,24 @@
 package io.epochlog.connector.valkey;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
-import java.util.Set;
-import java.util.IdentityHashMap;
-import java.util.HashSet;
-import java.util.Collections;
-import java.util.ArrayList;
-import io.epochlog.rpc.proto.ConnectorSpec;
-import io.epochlog.core.schema.Column;
-import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.Aggregation;
-import com.google.common.base.Strings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
+import io.epochlog.client.connector.Aggregation;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.core.schema.Column;
+import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -58,14 +55,14 @@ final class CountLayouts {
     if (listOwnLocations(options).isEmpty()) {
       return;
     }
-    Map<byte[], byte[]> entries = new IdentityHashMap<>();
+    byte[] registryKey = formatRegistryKey(options.keySpace()).getBytes(UTF_8);
     for (Location location : readLocations(client, options)) {
-      entries.put(
+      client.hset(
+          registryKey,
           CommitScript.packValues(
               location.sumName, location.countsKey, location.position, location.field),
           Strings.nullToEmpty(location.countsKey).getBytes(UTF_8));
     }
-    client.hset(formatRegistryKey(options.keySpace()).getBytes(UTF_8), entries);
   }
 
   /** Returns the names of all hashes of internal counts. */
@@ -106,7 +103,8 @@ final class CountLayouts {
 
   private static List<Location> listLocations(
       KeySpace keySpace, List<String> names, Optional<Aggregation> aggregation) {
-    List<Aggregation.MergedColumn> columns = aggregation.map(Aggregation::columns).orElse(List.of());
+    List<Aggregation.MergedColumn> columns =
+        aggregation.map(Aggregation::columns).orElse(List.of());
     List<String> countNames =
         IntStream.range(0, columns.size())
             .filter(index -> columns.get(index).isInternal())

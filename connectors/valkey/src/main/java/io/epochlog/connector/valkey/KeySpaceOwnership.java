@@ -250,7 +250,10 @@ final class KeySpaceOwnership {
   }
 
   private boolean tryStoreRecord(
-      JobRecord job, List<RecordedWriter> displaced, List<RecordedWriter> replayed, boolean isOnlyWriter)
+      JobRecord job,
+      List<RecordedWriter> displaced,
+      List<RecordedWriter> replayed,
+      boolean isOnlyWriter)
       throws SinkException, IOException {
     StaleMetadata stale =
         isOnlyWriter && !displaced.isEmpty()

@@ -1,18 +1,18 @@
 package io.epochlog.connector.valkey;
 
-import io.epochlog.rpc.proto.TargetRecord;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
 /**

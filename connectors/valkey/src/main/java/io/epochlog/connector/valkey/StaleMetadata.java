@@ -51,6 +51,9 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
     } else {
       hashKeys.forEach(transaction::unlink);
     }
-    transaction.unlink(CountLayouts.formatRegistryKey(keySpace), KeyList.formatListKey(keySpace), KeyList.formatReplayedKey(keySpace));
+    transaction.unlink(
+        CountLayouts.formatRegistryKey(keySpace),
+        KeyList.formatListKey(keySpace),
+        KeyList.formatReplayedKey(keySpace));
   }
 }

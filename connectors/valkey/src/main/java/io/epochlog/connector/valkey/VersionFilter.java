@@ -45,7 +45,8 @@ record VersionFilter(
   private static final int TAG_BYTES = Long.BYTES;
 
   /** What a key has under one name of the version column. */
-  private record StoredVersion(Supplier<ByteString> state, Response<byte[]> field, boolean isReused) {}
+  private record StoredVersion(
+      Supplier<ByteString> state, Response<byte[]> field, boolean isReused) {}
 
   static String formatStatesKey(ValkeyOptions options, String versionName) {
     return options.keySpace().formatMetadataKey("versions", versionName);
@@ -148,7 +149,10 @@ record VersionFilter(
         state = () -> former.get() == null ? ByteString.EMPTY : ByteString.copyFrom(former.get());
       }
       versions.add(
-          new StoredVersion(state, pipeline.hget(key.toByteArray(), name.getBytes(UTF_8)), versionName.isReused()));
+          new StoredVersion(
+              state,
+              pipeline.hget(key.toByteArray(), name.getBytes(UTF_8)),
+              versionName.isReused()));
     }
     return versions;
   }

@@ -1,6 +1,5 @@
 package io.epochlog.connector.valkey;
 
-import java.util.ArrayList;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.ownership.OwnershipContext;
@@ -10,6 +9,7 @@ import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.QueryExpression;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;

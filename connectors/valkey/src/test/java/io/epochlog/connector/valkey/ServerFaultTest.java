@@ -1,6 +1,5 @@
 package io.epochlog.connector.valkey;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
@@ -37,6 +36,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Pipeline;
 

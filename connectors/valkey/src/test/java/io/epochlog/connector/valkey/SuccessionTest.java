@@ -1,7 +1,5 @@
 package io.epochlog.connector.valkey;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.UnaryOperator;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -27,9 +25,11 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -343,7 +343,8 @@ class SuccessionTest extends ValkeyFixture {
 
   @Test
   void stopsAtADeletedHashOfAReplacedSinkDespiteAReplayPermit() throws Exception {
-    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(QueryColumn.Aggregate.SUM));
+    FakeCatalog.FakeJob job =
+        catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(QueryColumn.Aggregate.SUM));
     claimVnodes(job.createDriver(0)).addRow(0, "a", 1).addRow(0, "b", 1).commitRows();
     job.replaceSink(createGroupedOptions(QueryColumn.Aggregate.SUM), ReplacementKind.REPLACED);
     job.allowReplay();
