@@ -233,6 +233,20 @@ final class LineReader implements Closeable {
     return bufferOffset + mark;
   }
 
+  /** Throws if the file begins with the mark of UTF-8, and is read in another encoding. */
+  void validateByteOrderMark() throws IOException {
+    if (encoding.equals(StandardCharsets.UTF_8)) {
+      return;
+    }
+    try (InputStream bytes = Files.newInputStream(file)) {
+      if (Arrays.equals(bytes.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
+        throw new InputException(
+            "the file begins with the byte order mark of UTF-8, but encoding is %s; convert the file, or set encoding to UTF-8 once the other files are finished"
+                .formatted(encoding));
+      }
+    }
+  }
+
   /** Throws unless the current line is valid UTF-8. */
   void validateLine() {
     if (!Utf8.isWellFormed(buffer, lineStart, lineEnd - lineStart)) {

@@ -36,6 +36,9 @@ final class OpenFile implements Closeable {
   /** Returns the parser. Creating one moves the lines past a header that lies ahead. */
   RecordParser getParser() throws IOException {
     if (parser == null) {
+      if (lines.getConsumedByteCount() == 0) {
+        lines.validateByteOrderMark();
+      }
       parser =
           switch (options.getFormat(file)) {
             case JSONL -> new JsonLinesParser(lines, schema, options, conventions);
