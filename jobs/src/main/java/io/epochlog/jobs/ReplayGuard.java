@@ -3,8 +3,8 @@ package io.epochlog.jobs;
 import com.google.common.base.Suppliers;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.client.ownership.SharingRules.OtherWriter;
+import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.jobfile.JobUpdateParser.ParsedUpdate;
 import io.epochlog.jobs.jobfile.SinkTargets;
@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Refuses, with a {@link CommandException}, a change that would write rows into a table twice. */
 public final class ReplayGuard {
@@ -285,7 +286,11 @@ public final class ReplayGuard {
     boolean keepsName =
         predecessor.filter(old -> search.hasSameName(job.getSpec(), old.getSpec())).isPresent();
     // An updated sink that has committed rows stops unless the store is a copy of its own.
-    List<SharedTarget> targets = search.findTargets(!(keepsName && needsOwnProgress));
+    boolean continuesTable =
+        keepsName
+            && (needsOwnProgress
+                || hasSameLocation(job.getSpec(), sink, predecessor.orElseThrow().getSpec()));
+    List<SharedTarget> targets = search.findTargets(!continuesTable);
     if (predecessor.isPresent()) {
       TargetSearch previous = createSearch(job.getSpec(), predecessor.get().getSpec());
       // A claim between two reads of the catalog may have recorded a table id.
@@ -330,6 +335,18 @@ public final class ReplayGuard {
     return targets.stream()
         .filter(shared -> !allowsReplay && belongsTo(shared, job) && !isOwnTarget(shared, sink))
         .max(Comparator.comparingLong(shared -> shared.target().getLastEpoch()));
+  }
+
+  /** Another user may have another search path. */
+  private boolean hasSameLocation(JobSpec job, SinkSpec first, SinkSpec second) {
+    return Stream.of("url", "user", "table")
+        .allMatch(
+            key ->
+                new ConnectorOptions(first.getConnector())
+                    .getList(key)
+                    .equals(new ConnectorOptions(second.getConnector()).getList(key)))
+        && SinkTargets.identifyTargets(connectors, job, first)
+            .equals(SinkTargets.identifyTargets(connectors, job, second));
   }
 
   private void checkSharedTarget(

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.SinkFactory;
+import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.jobfile.FakeConnectors;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +51,7 @@ class ReplayGuardTest {
           List.of(new ShardedSinkFactory()));
 
   /** Each URL is one shard's table. */
-  private static final class ShardedSinkFactory implements SinkFactory {
+  private static class ShardedSinkFactory implements SinkFactory {
     @Override
     public String getType() {
       return "table";
@@ -65,6 +70,61 @@ class ReplayGuardTest {
     @Override
     public List<Set<String>> identifyShardTargets(ConnectorOptions options, Schema schema) {
       return options.getList("url").stream().map(Set::of).toList();
+    }
+  }
+
+  /** Its table cannot be read, as without the password. */
+  private static final class UnreadableSink implements Sink {
+    @Override
+    public int getMaxConnections() {
+      return 1;
+    }
+
+    @Override
+    public Optional<String> getTableName() {
+      return Optional.of("cards");
+    }
+
+    @Override
+    public TargetHistory inspectTarget(List<ConnectorOptions> otherSinks) throws SinkException {
+      throw new SinkException(SinkException.Kind.REJECTED, "the password is missing", null);
+    }
+
+    @Override
+    public SinkConnection createConnection(SinkClaim claim) {
+      throw new AssertionError("the guard must not connect to a sink");
+    }
+  }
+
+  @Test
+  void replacesASinkInItsUnreadableTableBesideAnotherOfTheSameName() {
+    SinkFactory factory =
+        new ShardedSinkFactory() {
+          @Override
+          public Sink createSink(ConnectorOptions options, Schema schema) {
+            return new UnreadableSink();
+          }
+        };
+    JobRecord.Builder job = JobRecord.newBuilder().setLogId("job").setSpec(createJob("job"));
+    for (String url : List.of("first", "second")) {
+      job.addTargetsBuilder()
+          .setSinkId(UUID.randomUUID().toString())
+          .setSpec(createSink(url, "loader"));
+    }
+    ReplayGuard guard =
+        new ReplayGuard(
+            new ConnectorRegistry(List.of(), List.of(factory)),
+            List.of(job.build()),
+            _ -> Optional.empty());
+    Consumer<SinkSpec> replaceFirstSink =
+        sink ->
+            guard.checkSink(new StoredJob(job.build()), sink, Optional.of(job.getTargets(0)), false);
+
+    replaceFirstSink.accept(createSink("first", "loader"));
+
+    for (SinkSpec moved : List.of(createSink("third", "loader"), createSink("first", "other"))) {
+      assertThatThrownBy(() -> replaceFirstSink.accept(moved))
+          .hasMessageContaining("must be able to read the target");
     }
   }
 
@@ -284,6 +344,14 @@ class ReplayGuardTest {
         .getSpecBuilder()
         .setConnector(options.withOption("deleted_keys", "forget").toSpec());
     guard.checkSubmission(second.build());
+  }
+
+  private static SinkSpec createSink(String url, String user) {
+    ConnectorOptions options =
+        new ConnectorOptions(SHARDED_SINK.getConnector())
+            .withOption("url", url)
+            .withOption("user", user);
+    return SinkSpec.newBuilder().setName(url).setConnector(options.toSpec()).setShardCount(1).build();
   }
 
   private static JobSpec createJob(String name) {
