@@ -108,7 +108,12 @@ public abstract class SqlQueryContract extends SqlGroupingContract {
 
   @Test
   void skipsTheVersionOfAFilteredKeyThatNoIndexCanHold() throws Exception {
-    executeSql("CREATE TABLE events (id text PRIMARY KEY, version bigint)");
+    assertSkipsTheVersionOfALongKey("text");
+  }
+
+  /** Checks the delete of a filtered key that no index on the type {@code keyType} can hold. */
+  protected void assertSkipsTheVersionOfALongKey(String keyType) throws Exception {
+    executeSql("CREATE TABLE events (id %s PRIMARY KEY, version bigint)".formatted(keyType));
     QueryPlan.Builder plan = createPlan("id", "version").setDeletesFilteredKeys(true);
     plan.getFilterBuilder().setOperator(QueryExpression.Operator.IS_NULL);
     job.addSink(

@@ -3,6 +3,7 @@ package io.epochlog.connector.postgres;
 import com.google.common.io.BaseEncoding;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.RejectedRowException;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -87,7 +88,13 @@ record ArrayLiterals(ColumnMapping column, PostgresType element) {
   private String readElement(JsonParser parser, String json) throws RejectedRowException {
     JsonToken token = parser.currentToken();
     if (token.isStructStart() || (hasJsonElements() && token == JsonToken.VALUE_STRING)) {
-      return readJsonText(parser, json);
+      String text = readJsonText(parser, json);
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      if (element.isJsonb() && !JsonKeys.hasUniqueKeys(bytes, 0, bytes.length)) {
+        throw column.createConversionError(
+            "an object with duplicate keys, which only the type json keeps");
+      }
+      return text;
     }
     if (token.isNumeric() && TIME_FUNCTIONS.contains(element.receiveFunction())) {
       throw column.createConversionError("a number as a date or time, whose unit is unknown");

@@ -14,7 +14,6 @@ final class JsonKeys {
 
   static final JsonFactory FACTORY =
       JsonFactory.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
           .streamReadConstraints(
@@ -25,12 +24,15 @@ final class JsonKeys {
                   .build())
           .build();
 
+  private static final JsonFactory STRICT_FACTORY =
+      FACTORY.rebuild().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
   private JsonKeys() {}
 
   /** Returns whether the UTF-8 text starts with a JSON value in which no object repeats a key. */
   static boolean hasUniqueKeys(byte[] data, int offset, int length) {
     try (JsonParser parser =
-        FACTORY.createParser(ObjectReadContext.empty(), data, offset, length)) {
+        STRICT_FACTORY.createParser(ObjectReadContext.empty(), data, offset, length)) {
       parser.nextToken();
       parser.skipChildren();
       return true;

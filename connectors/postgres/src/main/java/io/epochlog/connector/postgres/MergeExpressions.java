@@ -79,12 +79,13 @@ record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boolean stor
         boolean isMetadata = column.bufferIndex() >= options.schema().getColumnCount();
         PostgresType type = target.getType(column);
         // array_agg would join arrays into one of a further dimension.
+        boolean isArray = type.isArray() || type.receiveFunction().matches("(int2|oid)vectorrecv");
         String value =
             buildFirstValue(
-                type.isArray() ? name + "::text" : name,
+                isArray ? name + "::text" : name,
                 ROW_INDEX + " DESC",
                 hasRetractions && !isMetadata ? " AND NOT " + IS_RETRACTION : "");
-        yield type.isArray() ? value + "::" + type.sqlName() : value;
+        yield isArray ? value + "::" + type.sqlName() : value;
       }
     };
   }

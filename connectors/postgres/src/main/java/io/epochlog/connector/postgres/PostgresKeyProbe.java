@@ -34,25 +34,30 @@ final class PostgresKeyProbe implements KeyProbe {
       }
     }
     staging = target.createStagingTable("epochlog_probed_keys", keyColumns);
-    if (!hasOwnCompression(target, keyColumns)) {
-      Statements.executeSql(
-          connection,
-          "CREATE INDEX ON %s (%s)"
-              .formatted(staging.getName(), ColumnMapping.joinNames(keyColumns)));
-    }
+    copyCompression(target, keyColumns);
+    Statements.executeSql(
+        connection,
+        "CREATE INDEX ON %s (%s)".formatted(staging.getName(), ColumnMapping.joinNames(keyColumns)));
   }
 
-  /** Such a column may fit a key into the target's index that the staging table's would refuse. */
-  private static boolean hasOwnCompression(KeyedTarget target, List<ColumnMapping> keyColumns)
+  /** Otherwise the staging table's index could refuse a key that fits into the target's. */
+  private void copyCompression(KeyedTarget target, List<ColumnMapping> keyColumns)
       throws SQLException {
     // Older catalogs have no column attcompression.
-    return !Statements.queryRows(
-            target.connection(),
-            "SELECT FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = ANY (?) AND to_jsonb(pg_attribute) ->> 'attcompression' <> ''",
-            _ -> true,
+    List<String> actions =
+        Statements.queryRows(
+            connection,
+            """
+            SELECT format('ALTER %I SET COMPRESSION %s', attname, CASE method WHEN 'l' THEN 'lz4' ELSE 'pglz' END)
+            FROM pg_attribute, LATERAL (SELECT to_jsonb(pg_attribute) ->> 'attcompression') own (method)
+            WHERE attrelid = to_regclass(?) AND attname = ANY (?) AND method <> ''
+            """,
+            row -> row.getString(1),
             target.name().toString(),
-            ColumnMapping.listTargetNames(keyColumns).toArray(String[]::new))
-        .isEmpty();
+            ColumnMapping.listTargetNames(keyColumns).toArray(String[]::new));
+    for (String action : actions) {
+      Statements.executeSql(connection, "ALTER TABLE %s %s".formatted(staging.getName(), action));
+    }
   }
 
   @Override

@@ -62,7 +62,7 @@ final class TextInputCheck {
     parseSql =
         "SELECT FROM %s WHERE num_nulls(%s::%s) > 1"
             .formatted(textTable, column.getSqlName(), type.unmodifiedName());
-    // FieldEncoder has checked the keys of a JSON array.
+    // ArrayLiterals has checked the keys of a JSON array.
     if (column.source().type().kind() != Kind.JSON || !type.members().getFirst().isJsonb()) {
       addQueries("SELECT %s FROM %s".formatted(column.getSqlName(), textTable), type);
     }

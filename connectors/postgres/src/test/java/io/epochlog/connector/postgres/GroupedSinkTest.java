@@ -149,6 +149,11 @@ final class GroupedSinkTest extends PostgresFixture {
   final class Contract extends SqlQueryContract {
     private @Nullable String url;
 
+    @Test
+    void skipsTheVersionOfALongKeyInAColumnWithItsOwnCompression() throws Exception {
+      assertSkipsTheVersionOfALongKey("text COMPRESSION pglz");
+    }
+
     @Override
     protected ConnectorOptions getConnectionOptions() {
       return createOptions(server.getPort());

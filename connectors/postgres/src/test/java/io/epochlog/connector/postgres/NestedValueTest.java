@@ -82,6 +82,7 @@ final class NestedValueTest extends PostgresFixture {
           json | integer[] | [[[1]],[2]] | [[1],[2]] | {{1},{2}}
           json | text[] | ["\\ud800"] | ["\\ud83d\\ude00", "{"] | {\uD83D\uDE00,"{"}
           json | document[] | [{"a": 1, "a": 2}] | ["1", "abc"] | {"\\"1\\"","\\"abc\\""}
+          json | json[] | {"a":1} | [{"a":1,"a":2}] | {"{\\"a\\":1,\\"a\\":2}"}
           json | box[] | ["x"] | ["(1,1),(0,0)", "(2,2),(0,0)"] | {(1,1),(0,0);(2,2),(0,0)}
           json | bytea[] | ["no Base64"] | ["//4B", "\\\\x01"] | {"\\\\xfffe01","\\\\x01"}
           """)
@@ -119,6 +120,20 @@ final class NestedValueTest extends PostgresFixture {
 
     assertThat(queryColumn(server, "SELECT hits || ' ' || value::text FROM events"))
         .containsExactly("3 (2.0,)");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"int2vector", "oidvector"})
+  void keepsTheLastValueOfAVectorType(String sqlType) throws Exception {
+    server.executeSql(
+        "CREATE TABLE events (id bigint PRIMARY KEY, hits bigint, value %s)".formatted(sqlType));
+
+    openIncrementDriver("id int64", "value string")
+        .addRow(0, 1, 1, "1 2")
+        .addRow(0, 1, 1, "3 4")
+        .commitRows();
+
+    assertThat(queryColumn(server, "SELECT value FROM events")).containsExactly("3 4");
   }
 
   @Test
