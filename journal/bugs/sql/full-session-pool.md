@@ -8,4 +8,8 @@
 
 **Fix.** After a failure between login and first reply, one connection of the process waits in the queue. Other attempts fail at once with an error that names the pool, until that connection gets a session. Each connection runs `SELECT 1`, in place of the driver's `SET application_name`.
 
-**Not changed.** The sink tasks without a session still deliver nothing until the pool or `max_connections` changes. No attempt was made to learn the pool's size. The expected failure is `PostgresSessionTest.limitsTheQuotaToTheSizeOfASessionPool`.
+**The sink tasks without a session** still delivered nothing. PgBouncer tells its pool's size only to administrators, but while a client waits, that size is the number of the role's sessions. So each reading of the quota sends one client into the pool, at most every 2 s for a worker. If it is still waiting at two later readings, `PoolSize` makes the session count a further quota. Every worker measures that by itself, because the coordinator uses the latest report. With a pool of 5 and two workers, the sink had fallen 62,000 rows behind after 80 s; it now had 3 connections and no backlog after 33 s.
+
+**Cost.** One brief login at the pooler. The size is forgotten after ten minutes, so that a larger pool gets used; a sink that still needs more connections then repeats the wait.
+
+**Test.** `PostgresSessionTest.stopsLoggingInWhileTheSessionPoolIsFull` and `limitsTheQuotaToTheSizeOfASessionPool`. The latter used to expect the size from the first connection, which no client can know; it now fills the pool first.

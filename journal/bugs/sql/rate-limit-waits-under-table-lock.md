@@ -8,6 +8,8 @@
 
 **A regression.** At first every combining sink waited in advance. An independent model tester of the fix then saw a plain `upsert` sink write up to 17,499 rows in one second under a limit of 1,000, because a transaction has at least one vnode. Sinks without the lock pace their writes again.
 
+**Shared keys.** Another independent model tester then limited an `increment` sink whose keys were in eight files to 1,000 rows a second, and got 48 and 181. Its tasks deadlocked, were serialized, and paced their writes under that lock, so the others exceeded `lock_timeout`. A claim now reports whether the sink is serialized or the task has had a timeout at a row lock, and such a connection waits in advance. The tester's case then committed 1,125 rows a second, as with one connection. Waiting in advance in every `increment` sink would have brought the bursts back.
+
 **Cost.** Such groups reach the server in bursts of one transaction. After a slow call, a task may write 4 s of its share at once. The mean rate keeps to the limit.
 
-**Test.** `SinkRateLimitTest`
+**Test.** `SinkRateLimitTest`, `LockConflictTest`, `PostgresLockContract.reportsLockConflictsAfterATimeoutOnlyAtARowLock`

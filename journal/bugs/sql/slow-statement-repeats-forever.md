@@ -14,6 +14,6 @@
 | Double the socket's timeout | The option would no longer bound how long a dead server goes unnoticed. |
 | Lower the limit after every abort | A probe aborts after 1.5 s, and that duration would then bound the limit's growth. |
 
-**Limit.** A single row, or a commit with deferred triggers, must still fit in `timeout`. The expected failure is `PostgresLockContract.commitsARowThatOutlastsTheNetworkTimeoutAtARetry`.
+**A single row, or a commit with deferred triggers,** cannot be divided, and was still repeated forever. Now a sink task that has had a timeout asks `pg_stat_activity` at each later one, and continues the read while its backend is busy. A dead server is then noticed up to 3 s later. On real processes, a commit trigger of 8 s under `timeout: 3s` failed once, and the job then finished with exact sums. A large row whose *write* blocks for `timeout` is not covered, since the server reads a row before it runs a trigger.
 
-**Test.** `PostgresLockContract.shortensStatementsAfterANetworkTimeout` fails in all three modes without the fix.
+**Test.** `PostgresLockContract.shortensStatementsAfterANetworkTimeout` fails in all three modes without the fix. `commitsARowThatOutlastsTheNetworkTimeoutAtARetry`.

@@ -3,8 +3,8 @@ package io.epochlog.jobs;
 import com.google.common.base.Suppliers;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.ownership.SharingRules.OtherWriter;
 import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.client.ownership.SharingRules.OtherWriter;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.jobfile.JobUpdateParser.ParsedUpdate;
 import io.epochlog.jobs.jobfile.SinkTargets;
@@ -340,11 +340,11 @@ public final class ReplayGuard {
   /** Another user may have another search path. */
   private boolean hasSameLocation(JobSpec job, SinkSpec first, SinkSpec second) {
     return Stream.of("url", "user", "table")
-        .allMatch(
-            key ->
-                new ConnectorOptions(first.getConnector())
-                    .getList(key)
-                    .equals(new ConnectorOptions(second.getConnector()).getList(key)))
+            .allMatch(
+                key ->
+                    new ConnectorOptions(first.getConnector())
+                        .getList(key)
+                        .equals(new ConnectorOptions(second.getConnector()).getList(key)))
         && SinkTargets.identifyTargets(connectors, job, first)
             .equals(SinkTargets.identifyTargets(connectors, job, second));
   }

@@ -118,7 +118,8 @@ class ReplayGuardTest {
             _ -> Optional.empty());
     Consumer<SinkSpec> replaceFirstSink =
         sink ->
-            guard.checkSink(new StoredJob(job.build()), sink, Optional.of(job.getTargets(0)), false);
+            guard.checkSink(
+                new StoredJob(job.build()), sink, Optional.of(job.getTargets(0)), false);
 
     replaceFirstSink.accept(createSink("first", "loader"));
 
@@ -351,7 +352,11 @@ class ReplayGuardTest {
         new ConnectorOptions(SHARDED_SINK.getConnector())
             .withOption("url", url)
             .withOption("user", user);
-    return SinkSpec.newBuilder().setName(url).setConnector(options.toSpec()).setShardCount(1).build();
+    return SinkSpec.newBuilder()
+        .setName(url)
+        .setConnector(options.toSpec())
+        .setShardCount(1)
+        .build();
   }
 
   private static JobSpec createJob(String name) {

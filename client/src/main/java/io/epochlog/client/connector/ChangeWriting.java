@@ -15,6 +15,15 @@ public interface ChangeWriting {
   }
 
   /**
+   * Returns whether the sink's transactions wait for each other's locks. A transaction of changes
+   * then waits for the rate limit before it begins, and not between its writes. Called after the
+   * claim.
+   */
+  default boolean hasLockConflicts() throws SinkException {
+    return false;
+  }
+
+  /**
    * Adds changes to the open transaction, and opens one if there is none. It is called only if the
    * sink has a {@link Sink#getCombiningRule rule}. A transaction has either changes or rows, and
    * the changes of a vnode arrive in log order.

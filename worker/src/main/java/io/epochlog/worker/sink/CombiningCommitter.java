@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ final class CombiningCommitter implements Committer {
   private final TableDefinition definition;
   private final CombinerPool pool;
   private final RowRateLimiter rateLimiter;
+  private final BooleanSupplier hasLockConflicts;
   private final Listener listener;
   private final Duration commitInterval;
   private final CombiningPolicy policy;
@@ -90,11 +92,13 @@ final class CombiningCommitter implements Committer {
       CombiningRule rule,
       CombinerPool pool,
       RowRateLimiter rateLimiter,
+      BooleanSupplier hasLockConflicts,
       Listener listener) {
     this.sinkTask = sinkTask;
     this.definition = new TableDefinition(sinkTask.query().getOutputSchema(), rule);
     this.pool = pool;
     this.rateLimiter = rateLimiter;
+    this.hasLockConflicts = hasLockConflicts;
     this.listener = listener;
     loop = sinkTask.getLoop();
     commitInterval = sinkTask.getCommitInterval();
@@ -307,10 +311,15 @@ final class CombiningCommitter implements Committer {
   }
 
   /**
-   * Groups that span vnodes lock the whole table, so their transaction never waits for the rate.
+   * A transaction never waits for the rate while others wait for its locks. Groups that span vnodes
+   * lock the whole table.
    */
+  private boolean isPrepaid() {
+    return definition.spansVnodes() || hasLockConflicts.getAsBoolean();
+  }
+
   private long countPrepaidChanges(CombinedBacklog.Selection selection) {
-    return definition.spansVnodes() ? selection.countChanges() : 0;
+    return isPrepaid() ? selection.countChanges() : 0;
   }
 
   private void startWritingWhenAllowed(Throttled throttled) {
@@ -331,7 +340,7 @@ final class CombiningCommitter implements Committer {
   }
 
   private void continueTransaction(SinkCaller sink, Transaction transaction) {
-    boolean isPaced = !definition.spansVnodes();
+    boolean isPaced = !isPrepaid();
     long delayNanos = isPaced ? rateLimiter.computeDelayNanos() : 0;
     if (!transaction.changes().hasChanges()) {
       handleCall(

@@ -386,7 +386,9 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     if (rule.isPresent()
         && committer instanceof TransactionalCommitter
         && directive != Directive.TERMINATE) {
-      committer = new CombiningCommitter(sinkTask, rule.get(), combiners, rateLimiter, this);
+      committer =
+          new CombiningCommitter(
+              sinkTask, rule.get(), combiners, rateLimiter, sink::hasLockConflicts, this);
     } else if (rule.isEmpty()
         && committer instanceof CombiningCommitter
         && state instanceof AwaitingVerdict) {

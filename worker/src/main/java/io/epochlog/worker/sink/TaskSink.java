@@ -55,6 +55,7 @@ final class TaskSink {
   private final ConnectionUsage usage;
   private volatile @Nullable Sink sink;
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
+  private volatile boolean hasLockConflicts;
   private volatile boolean requiresKeyOrder;
   private volatile boolean claimRecorded;
   private volatile boolean hasAcceptedClaim;
@@ -115,6 +116,11 @@ final class TaskSink {
   /** Returns the sink's rule, once the sink is created and unless its table needs every row. */
   Optional<CombiningRule> findCombiningRule() {
     return combiningRule;
+  }
+
+  /** Returns what the last claim has found. See {@link SinkConnection#hasLockConflicts}. */
+  boolean hasLockConflicts() {
+    return hasLockConflicts;
   }
 
   /** Is valid once the sink is created. */
@@ -254,6 +260,7 @@ final class TaskSink {
         !(connection instanceof CoordinatedConnection)
             && progress.stream().noneMatch(VnodeProgress::isMissing);
     usage.setQuota(Objects.requireNonNull(connection.readConnectionQuota()));
+    hasLockConflicts = connection.hasLockConflicts();
     if (connection.requiresEveryRow()) {
       combiningRule = Optional.empty();
     }

@@ -71,6 +71,7 @@ final class ScriptedSink implements Sink {
 
   boolean refusingChanges;
   boolean requiringEveryRow;
+  boolean hasLockConflicts;
   Duration changeDuration = Duration.ZERO;
   long writtenChangeCount;
   long uncommittedChangeCount;
@@ -249,6 +250,11 @@ final class ScriptedSink implements Sink {
     @Override
     public boolean requiresEveryRow() {
       return requiringEveryRow;
+    }
+
+    @Override
+    public boolean hasLockConflicts() {
+      return hasLockConflicts;
     }
 
     @Override

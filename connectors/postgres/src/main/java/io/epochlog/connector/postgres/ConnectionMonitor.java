@@ -94,6 +94,28 @@ final class ConnectionMonitor {
     }
   }
 
+  /** Asks the server whether it is executing a request of {@code client}. */
+  boolean isBusy(Client client, Properties credentials) {
+    Properties properties =
+        PostgresConnections.buildProbeProperties(
+            credentials, PostgresConnections.CHECK_TIMEOUT_SECONDS);
+    // The probe's socket does not belong to the client, even while that is connecting.
+    return ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, _ -> {})
+        .call(
+            () -> {
+              try (Connection probe = PostgresConnections.openConnection(url, properties)) {
+                return listBusyNames(probe).contains(client.applicationName);
+              } catch (SQLException e) {
+                LOG.debug("the probe failed, so the timeout applies", e);
+                return false;
+              }
+            });
+  }
+
+  private static List<String> listBusyNames(Connection probe) throws SQLException {
+    return PostgresConnections.queryAsLogin(probe, BUSY_BACKENDS_SQL, row -> row.getString(1));
+  }
+
   private void runChecks(Properties credentials) {
     Properties properties =
         PostgresConnections.buildProbeProperties(credentials, PROBE_TIMEOUT_SECONDS);
@@ -114,9 +136,7 @@ final class ConnectionMonitor {
     for (List<BlockedOperation> blocked = listBlockedOperations();
         !blocked.isEmpty();
         blocked = listBlockedOperations()) {
-      closeBrokenSockets(
-          blocked,
-          PostgresConnections.queryAsLogin(probe, BUSY_BACKENDS_SQL, row -> row.getString(1)));
+      closeBrokenSockets(blocked, listBusyNames(probe));
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
     }
   }

@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * speed.
  *
  * @param hasReceivedMessages whether the server has sent messages during a COPY
+ * @param hasTimedOut whether a transaction has outlasted the option {@code timeout}
  * @param doublingCount see {@link ConnectionMonitor.Client}
  */
 record ObservedHazards(
@@ -16,12 +17,14 @@ record ObservedHazards(
     ColumnAdder columnAdder,
     StatementLimit statementLimit,
     AtomicBoolean hasReceivedMessages,
+    AtomicBoolean hasTimedOut,
     AtomicInteger doublingCount) {
   ObservedHazards() {
     this(
         new TransactionLock(),
         new ColumnAdder(),
         new StatementLimit(),
+        new AtomicBoolean(),
         new AtomicBoolean(),
         new AtomicInteger());
   }

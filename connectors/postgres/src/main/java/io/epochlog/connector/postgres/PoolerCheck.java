@@ -49,6 +49,9 @@ final class PoolerCheck {
       if (isSessionShared(server, pid, credentials) || readPid(connection) != pid) {
         throw createRefusal();
       }
+      // Only DISCARD ALL as the pooler's reset query removes these after the previous client.
+      Statements.executeSql(
+          connection, "DEALLOCATE ALL; DISCARD TEMP; SELECT pg_advisory_unlock_all()");
     }
     driver.setPrepareThreshold(prepareThreshold);
     return new Backend(pid, isPooled);

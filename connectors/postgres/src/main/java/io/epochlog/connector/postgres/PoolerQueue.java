@@ -35,7 +35,7 @@ final class PoolerQueue {
   /** A shorter wait is no sign of a queue. */
   private static final long MIN_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
-  private record Pool(String url, @Nullable String user) {}
+  record Pool(String url, @Nullable String user) {}
 
   private static final Map<Pool, PoolerQueue> ACTIVE_QUEUES = new ConcurrentHashMap<>();
 
@@ -59,14 +59,22 @@ final class PoolerQueue {
       return connection;
     } catch (SQLException failure) {
       connection.close();
-      PoolerQueue queue = new PoolerQueue();
-      if (ACTIVE_QUEUES.putIfAbsent(pool, queue) == null) {
-        Thread.ofVirtual()
-            .name("postgres-pooler-queue")
-            .start(() -> queue.waitForSession(pool, properties));
-      }
+      joinQueue(pool, properties);
       throw failure;
     }
+  }
+
+  /** Asks the pool for a session, and returns the request, which may be an earlier one. */
+  static PoolerQueue joinQueue(Pool pool, Properties credentials) {
+    PoolerQueue queue = new PoolerQueue();
+    PoolerQueue active = ACTIVE_QUEUES.putIfAbsent(pool, queue);
+    if (active != null) {
+      return active;
+    }
+    Thread.ofVirtual()
+        .name("postgres-pooler-queue")
+        .start(() -> queue.waitForSession(pool, credentials));
+    return queue;
   }
 
   /** Prepares no statement on the server, where a pooler would leave it to another client. */
@@ -77,7 +85,8 @@ final class PoolerQueue {
     }
   }
 
-  private boolean isWaiting() {
+  /** Returns whether this request has logged in, and has long been without a session. */
+  boolean isWaiting() {
     Long startNanos = waitStartNanos;
     return startNanos != null && System.nanoTime() - startNanos >= MIN_WAIT_NANOS;
   }
@@ -94,6 +103,7 @@ final class PoolerQueue {
     } catch (SQLException failure) {
       LOG.debug("the probe of the pooler's queue failed", failure);
     } finally {
+      waitStartNanos = null;
       ACTIVE_QUEUES.remove(pool);
     }
   }

@@ -9,6 +9,7 @@ import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.TimeUnit;
@@ -26,14 +27,16 @@ public final class PostgresConnections {
   public static final String SYNCHRONOUS_COMMIT_SQL =
       buildSynchronousCommitSql(/* isLocal= */ false);
 
-  private static final int CHECK_TIMEOUT_SECONDS = 3;
+  static final int CHECK_TIMEOUT_SECONDS = 3;
+  private static final int CONNECT_TIMEOUT_SECONDS = 5;
 
   /** The rest is for other clients that arrive, and for probes and sink tasks that move. */
   private static final double QUOTA_FRACTION = 0.6;
 
   /**
-   * Selects the server's, the database's and the role's limit, less the sessions of other clients,
-   * with the tightest first. Copies of a server share its system id, but not its start time.
+   * Selects the server's, the database's, the role's and the pool's limit, less the sessions of
+   * other clients, with the tightest first. Copies of a server share its system id, but not its
+   * start time.
    */
   private static final String FREE_CONNECTIONS_SQL =
       """
@@ -49,21 +52,27 @@ public final class PostgresConnections {
           FROM pg_database WHERE datname = current_database() AND datconnlimit >= 0
         UNION ALL SELECT '/role/' || oid, rolconnlimit - (SELECT count(*) FROM other WHERE usesysid = oid)
           FROM pg_roles WHERE rolname = session_user AND rolconnlimit >= 0
+        UNION ALL SELECT '/pool/' || datid || '/' || usesysid,
+            size - (SELECT count(*) FROM other WHERE datid = own.datid AND usesysid = own.usesysid)
+          FROM pg_stat_activity own, CAST(? AS integer) size WHERE pid = pg_backend_pid() AND size >= 0
         ) limits (scope, free_count) ORDER BY free_count
       """;
 
   private PostgresConnections() {}
 
   /** A session that a pooler has reset for the next client of this role counts as free. */
-  static ConnectionQuota readQuota(Connection connection, boolean isPooled) throws SQLException {
+  static ConnectionQuota readQuota(PrimaryServer server, Properties credentials, boolean isPooled)
+      throws SQLException {
+    int poolSize = isPooled ? PoolSize.findSize(server, credentials).orElse(-1) : -1;
     List<ConnectionQuota> quotas =
         Statements.queryRows(
-            connection,
+            server.connection(),
             FREE_CONNECTIONS_SQL,
             row ->
                 new ConnectionQuota(
                     row.getString(1), Math.max(1, (int) (QUOTA_FRACTION * row.getInt(2)))),
-            isPooled);
+            isPooled,
+            poolSize);
     ConnectionQuota tightest = quotas.getFirst();
     return new ConnectionQuota(
         tightest.serverId(), tightest.connectionCount(), quotas.subList(1, quotas.size()));
@@ -78,6 +87,20 @@ public final class PostgresConnections {
   static String buildSynchronousCommitSql(boolean isLocal) {
     return "set_config('synchronous_commit', coalesce(nullif(current_setting('synchronous_commit'), 'off'), 'on'), %b)"
         .formatted(isLocal);
+  }
+
+  /** Returns the properties of a sink task's connection. */
+  static Properties buildSinkProperties(Properties credentials, Duration timeout) {
+    Properties properties = new Properties();
+    properties.putAll(credentials);
+    PGProperty.SOCKET_FACTORY.set(properties, AbortableSocketFactory.class.getName());
+    PGProperty.CONNECT_TIMEOUT.set(properties, CONNECT_TIMEOUT_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(properties, (int) Math.ceilDiv(timeout.toMillis(), 1000));
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    PGProperty.PREPARE_THRESHOLD.set(properties, 1);
+    // The detail of a server error repeats the whole row.
+    PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
+    return properties;
   }
 
   /** Returns the properties of a brief connection that leaves nothing in its session. */
@@ -126,6 +149,8 @@ public final class PostgresConnections {
                         > TimeUnit.SECONDS.toNanos(2 * CHECK_TIMEOUT_SECONDS));
     PGProperty.CONNECT_TIMEOUT.set(properties, CHECK_TIMEOUT_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(properties, CHECK_TIMEOUT_SECONDS);
+    // A pooler may pass on the statements that another client has prepared.
+    PGProperty.PREPARE_THRESHOLD.set(properties, 0);
     return PrimaryServer.connectToHost(hostUrl, properties).connection();
   }
 

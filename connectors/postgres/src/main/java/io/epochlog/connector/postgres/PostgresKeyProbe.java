@@ -37,7 +37,8 @@ final class PostgresKeyProbe implements KeyProbe {
     copyCompression(target, keyColumns);
     Statements.executeSql(
         connection,
-        "CREATE INDEX ON %s (%s)".formatted(staging.getName(), ColumnMapping.joinNames(keyColumns)));
+        "CREATE INDEX ON %s (%s)"
+            .formatted(staging.getName(), ColumnMapping.joinNames(keyColumns)));
   }
 
   /** Otherwise the staging table's index could refuse a key that fits into the target's. */

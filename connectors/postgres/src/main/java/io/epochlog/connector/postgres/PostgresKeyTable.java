@@ -1,5 +1,7 @@
 package io.epochlog.connector.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.KeyTable;
@@ -105,6 +107,27 @@ final class PostgresKeyTable implements KeyTable {
         writeSql,
         historiesByRowId.keySet().toArray(String[]::new),
         historiesByRowId.values().toArray(byte[][]::new));
+  }
+
+  /** The index gets the new name too, so that a dump with the former table can be restored. */
+  static void renameTable(Connection connection, TableName source, TableName target)
+      throws SQLException {
+    if (!source.name().equals(target.name())) {
+      Statements.executeSql(
+          connection,
+          "ALTER TABLE %s RENAME TO %s; ALTER INDEX IF EXISTS %s RENAME TO %s"
+              .formatted(
+                  source,
+                  TableName.quoteIdentifier(target.name()),
+                  new TableName(source.schema(), source.name() + "_pkey"),
+                  TableName.quoteIdentifier(target.name() + "_pkey")));
+    }
+    Statements.executeSql(
+        connection,
+        "ALTER TABLE %s SET SCHEMA %s"
+            .formatted(
+                new TableName(source.schema(), target.name()),
+                TableName.quoteIdentifier(requireNonNull(target.schema()))));
   }
 
   /** Returns columns of the given {@code names} that compare as {@code key} of {@code table}. */

@@ -44,14 +44,12 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.PGProperty;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLException;
 
 /** A connection to one PostgreSQL shard. */
 final class PostgresSession implements SqlSession {
 
-  private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final String DEADLOCK_STATE = "40P01";
   static final String LOCK_TIMEOUT_STATE = "55P03";
   static final String CANCELED_STATE = "57014";
@@ -138,11 +136,16 @@ final class PostgresSession implements SqlSession {
     Consumer<TrackedSocket> listener =
         socket -> {
           socketGuard.setSocket(socket);
-          ConnectionMonitor.getMonitor(hostUrl, options).addSocket(socket, client, credentials);
+          ConnectionMonitor monitor = ConnectionMonitor.getMonitor(hostUrl, options);
+          monitor.addSocket(socket, client, credentials);
+          if (hazards.hasTimedOut().get()) {
+            socket.extendReads(options.timeout(), () -> monitor.isBusy(client, credentials));
+          }
         };
+    Properties properties = PostgresConnections.buildSinkProperties(credentials, options.timeout());
     PrimaryServer connected =
         ScopedValue.where(AbortableSocketFactory.SOCKET_LISTENER, listener)
-            .call(() -> PrimaryServer.connectToHost(hostUrl, buildProperties()));
+            .call(() -> PrimaryServer.connectToHost(hostUrl, properties));
     server = connected;
     identifier = new StoreIdentifier(connected, claim.sinkId());
     Connection opened = connected.connection();
@@ -355,7 +358,8 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public Optional<ConnectionQuota> readConnectionQuota() throws SQLException {
-    return Optional.of(PostgresConnections.readQuota(requireNonNull(connection), isPooled));
+    return Optional.of(
+        PostgresConnections.readQuota(requireNonNull(server), credentials, isPooled));
   }
 
   @Override
@@ -389,6 +393,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public boolean hasLockConflicts() throws SQLException {
+    return hazards.transactionLock().hasConflicts(requireNonNull(connection), claim.sinkId());
+  }
+
+  @Override
   public void evictSink(SinkId sinkId) throws SQLException {
     VnodeRange allVnodes = new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT);
     new SessionName(new SinkClaim(sinkId, new Generation(Long.MAX_VALUE), 0, allVnodes))
@@ -400,26 +409,9 @@ final class PostgresSession implements SqlSession {
     return SessionName.listProcessIds(requireNonNull(connection), sinkId);
   }
 
-  /** The index gets the new name too, so that a dump with the former table can be restored. */
   @Override
   public void renameKeyTable(TableName source, TableName target) throws SQLException {
-    Connection opened = requireNonNull(connection);
-    if (!source.name().equals(target.name())) {
-      Statements.executeSql(
-          opened,
-          "ALTER TABLE %s RENAME TO %s; ALTER INDEX IF EXISTS %s RENAME TO %s"
-              .formatted(
-                  source,
-                  TableName.quoteIdentifier(target.name()),
-                  new TableName(source.schema(), source.name() + "_pkey"),
-                  TableName.quoteIdentifier(target.name() + "_pkey")));
-    }
-    Statements.executeSql(
-        opened,
-        "ALTER TABLE %s SET SCHEMA %s"
-            .formatted(
-                new TableName(source.schema(), target.name()),
-                TableName.quoteIdentifier(requireNonNull(target.schema()))));
+    PostgresKeyTable.renameTable(requireNonNull(connection), source, target);
   }
 
   @Override
@@ -525,6 +517,11 @@ final class PostgresSession implements SqlSession {
     if (state.equals(DEADLOCK_STATE)
         || (state.equals(LOCK_TIMEOUT_STATE) && mayQuoteRows && timeoutHidesDeadlocks)) {
       hazards.transactionLock().recordDeadlock();
+    } else if (state.equals(LOCK_TIMEOUT_STATE) && mayQuoteRows) {
+      hazards.transactionLock().recordRowLockTimeout();
+    }
+    if (mayQuoteRows && isNetworkTimeout(error)) {
+      hazards.hasTimedOut().set(true);
     }
     if (socketGuard.hadUnreadInput()) {
       hazards.hasReceivedMessages().set(true);
@@ -539,20 +536,6 @@ final class PostgresSession implements SqlSession {
   @Override
   public void abort() {
     socketGuard.closeSocket("the connection was aborted");
-  }
-
-  private Properties buildProperties() {
-    Properties properties = new Properties();
-    properties.putAll(credentials);
-    PGProperty.SOCKET_FACTORY.set(properties, AbortableSocketFactory.class.getName());
-    PGProperty.CONNECT_TIMEOUT.set(properties, CONNECT_TIMEOUT_SECONDS);
-    PGProperty.SOCKET_TIMEOUT.set(
-        properties, (int) Math.ceilDiv(options.timeout().toMillis(), 1000));
-    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
-    PGProperty.PREPARE_THRESHOLD.set(properties, 1);
-    // The detail of a server error repeats the whole row.
-    PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
-    return properties;
   }
 
   private void configureSession(Connection opened) throws SQLException {

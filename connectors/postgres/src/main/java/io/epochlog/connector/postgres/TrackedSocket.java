@@ -7,6 +7,9 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A socket that tells other threads since when its one user has been blocked in it. */
@@ -16,6 +19,17 @@ final class TrackedSocket extends Socket {
 
   private volatile @Nullable Long operationStartNanos;
   private volatile boolean writing;
+  private volatile long minExtendedTimeoutMillis = Long.MAX_VALUE;
+  private volatile BooleanSupplier isServerBusy = () -> false;
+
+  /**
+   * Continues a read after {@code timeout} as long as {@code isServerBusy} holds. The driver polls
+   * with shorter timeouts, which stay in effect.
+   */
+  void extendReads(Duration timeout, BooleanSupplier isServerBusy) {
+    this.isServerBusy = isServerBusy;
+    minExtendedTimeoutMillis = timeout.toMillis();
+  }
 
   boolean isWriting() {
     return writing;
@@ -43,7 +57,17 @@ final class TrackedSocket extends Socket {
       public int read(byte[] bytes, int offset, int length) throws IOException {
         operationStartNanos = System.nanoTime();
         try {
-          return in.read(bytes, offset, length);
+          while (true) {
+            try {
+              return in.read(bytes, offset, length);
+            } catch (SocketTimeoutException timeout) {
+              // The reply may have arrived during the check.
+              if (getSoTimeout() < minExtendedTimeoutMillis
+                  || !(isServerBusy.getAsBoolean() || in.available() > 0)) {
+                throw timeout;
+              }
+            }
+          }
         } finally {
           operationStartNanos = null;
         }

@@ -1,8 +1,12 @@
 package io.epochlog.connector.postgres;
 
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.id.SinkId;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes a sink's transactions on one shard after one of them has deadlocked, as they do if
@@ -22,6 +26,7 @@ final class TransactionLock {
   private static final int TABLE_LOCK_CLASS = 0x65706c67;
 
   private long deadlockNanos;
+  private @Nullable Long rowLockTimeoutNanos;
 
   /** How long the flag is held after the last deadlock, or 0 before the first. */
   private long periodNanos;
@@ -46,18 +51,49 @@ final class TransactionLock {
     deadlockNanos = nowNanos;
   }
 
+  synchronized void recordRowLockTimeout() {
+    rowLockTimeoutNanos = System.nanoTime();
+  }
+
+  /**
+   * Returns whether the sink is serialized, or this sink task has just waited too long for a row.
+   */
+  boolean hasConflicts(Connection connection, SinkId sinkId) throws SQLException {
+    return hasOwnConflicts()
+        || !Statements.hasRow(connection, "SELECT WHERE " + buildFreeFlagCondition(sinkId));
+  }
+
   /** Returns the expressions that the next transaction selects before it writes rows. */
   synchronized String buildLockCalls(SinkId sinkId) {
     long lockKey = sinkId.value().getLeastSignificantBits();
-    long flagKey = lockKey ^ 1;
-    if (periodNanos > 0 && System.nanoTime() - deadlockNanos < periodNanos) {
-      return "pg_try_advisory_lock(%d), pg_advisory_xact_lock(%d)".formatted(flagKey, lockKey);
+    if (isSerializing()) {
+      return "pg_try_advisory_lock(%d), pg_advisory_xact_lock(%d)"
+          .formatted(getFlagKey(sinkId), lockKey);
     }
     return (periodNanos > 0 ? "pg_advisory_unlock_all(), " : "")
         + """
-        CASE WHEN pg_try_advisory_lock_shared(%1$d) AND pg_advisory_unlock_shared(%1$d)
+        CASE WHEN %1$s
           THEN pg_advisory_xact_lock_shared(%2$d) ELSE pg_advisory_xact_lock(%2$d) END
         """
-            .formatted(flagKey, lockKey);
+            .formatted(buildFreeFlagCondition(sinkId), lockKey);
+  }
+
+  private synchronized boolean hasOwnConflicts() {
+    return isSerializing()
+        || (rowLockTimeoutNanos != null
+            && System.nanoTime() - rowLockTimeoutNanos < MIN_PERIOD_NANOS);
+  }
+
+  private synchronized boolean isSerializing() {
+    return periodNanos > 0 && System.nanoTime() - deadlockNanos < periodNanos;
+  }
+
+  private static String buildFreeFlagCondition(SinkId sinkId) {
+    return "pg_try_advisory_lock_shared(%1$d) AND pg_advisory_unlock_shared(%1$d)"
+        .formatted(getFlagKey(sinkId));
+  }
+
+  private static long getFlagKey(SinkId sinkId) {
+    return sinkId.value().getLeastSignificantBits() ^ 1;
   }
 }

@@ -9,7 +9,6 @@ import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -86,6 +85,23 @@ abstract class PostgresLockContract extends PostgresTableContract {
         .containsOnly("ExclusiveLock");
     uninvolved.commitRows();
     assertThat(queryText("SELECT row_count FROM totals ORDER BY id")).containsExactly("3", "2");
+    assertThat(openSinkTask(createSink(SCHEMA), 2, 3, 4).getConnection().hasLockConflicts())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsLockConflictsAfterATimeoutOnlyAtARowLock(boolean isRowLock) throws Exception {
+    Sink sink = createSink(SCHEMA, Map.of("mode", "upsert", "lock_timeout", "1500ms"));
+    SinkDriver driver = openDriver(sink, SCHEMA, 1);
+    driver.addRow(0, 1, "a").commitRows();
+    try (Connection other = openConnection()) {
+      Statements.executeSql(
+          other, "BEGIN; " + (isRowLock ? "SELECT FROM events FOR UPDATE" : "LOCK events"));
+      assertFailure(RETRYABLE, driver.addRow(0, 1, "b")::commitRows).contains("lock_timeout");
+    }
+
+    assertThat(openDriver(sink, SCHEMA, 2).getConnection().hasLockConflicts()).isEqualTo(isRowLock);
   }
 
   @ParameterizedTest
@@ -121,17 +137,28 @@ abstract class PostgresLockContract extends PostgresTableContract {
     assertThat(queryText("SELECT count(*), sum(hits) FROM events")).containsExactly("32|32");
   }
 
-  @Test
-  void commitsARowThatOutlastsTheNetworkTimeoutAtARetry() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsARowThatOutlastsTheNetworkTimeoutAtARetry(boolean isDeferred) throws Exception {
     openDriver(1).close();
     createTrigger("BEFORE INSERT", "PERFORM pg_sleep(10)");
+    if (isDeferred) {
+      executeSql(
+          queryText(
+                  "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgrelid = 'events'::regclass")
+              .getFirst()
+              .replaceFirst(
+                  "CREATE TRIGGER (\\S+) BEFORE INSERT ON (\\S+)",
+                  "DROP TRIGGER $1 ON $2; CREATE CONSTRAINT TRIGGER $1 AFTER INSERT ON $2 INITIALLY DEFERRED"));
+    }
     Sink sink = createSink(SCHEMA, Map.of("timeout", "3s"));
     SinkDriver first = openDriver(sink, SCHEMA, 1);
     assertFailure(RETRYABLE, () -> first.addRow(0, 1, "a").commitRows());
-    SinkDriver second = openDriver(sink, SCHEMA, 2);
 
-    ExpectedFailure.assertFailsWith(
-        "did not respond within timeout (3000 ms)", () -> second.addRow(0, 1, "a").commitRows());
+    SinkDriver second = openDriver(sink, SCHEMA, 2);
+    second.addRow(0, 2, "a").commitRows();
+
+    assertThat(readIds()).contains(2L).hasSize((int) second.getCommittedRowCount());
   }
 
   @Test

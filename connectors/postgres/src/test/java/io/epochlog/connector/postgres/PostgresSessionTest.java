@@ -11,7 +11,6 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.connector.sql.Statements;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
@@ -186,12 +185,42 @@ final class PostgresSessionTest extends PostgresFixture {
     PgBouncer pooler =
         closeAfterTest(
             new PgBouncer(directory, server, "pool_mode = session", "default_pool_size = 5"));
-    SinkConnection sink = openDriver(createOptions(pooler.getPort()), 1).getConnection();
+    ConnectorOptions options = createOptions(pooler.getPort());
+    SinkConnection sink = openPooledDriver(options, 0).getConnection();
+    List<SinkDriver> others = new ArrayList<>();
+    for (int vnode = 1; vnode < 5; vnode++) {
+      others.add(openPooledDriver(options, vnode));
+    }
 
-    int quota = sink.readConnectionQuota().orElseThrow().connectionCount();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> sink.readConnectionQuota().orElseThrow().connectionCount() == 3);
 
-    ExpectedFailure.assertFailsWith(
-        "to be less than or equal to", () -> assertThat(quota).isLessThanOrEqualTo(5));
+    others.forEach(SinkDriver::close);
+    assertThat(sink.readConnectionQuota().orElseThrow().connectionCount()).isLessThanOrEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RESET ALL", ""})
+  void reconnectsThroughAPoolerThatDiscardsNoSessionState(
+      String resetQuery, @TempDir Path directory) throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(
+                directory,
+                server,
+                "pool_mode = session",
+                "default_pool_size = 2",
+                "server_reset_query = " + resetQuery));
+    ConnectorOptions options = createOptions(pooler.getPort()).withOption("mode", "upsert");
+
+    for (int vnode = 0; vnode < 3; vnode++) {
+      try (SinkDriver driver = openPooledDriver(options, vnode)) {
+        driver.addRow(vnode, vnode).commitRows();
+      }
+    }
+
+    assertThat(queryColumn(server, "SELECT count(*) FROM events")).containsExactly("3");
   }
 
   @Test
@@ -246,6 +275,15 @@ final class PostgresSessionTest extends PostgresFixture {
 
     assertThat(refusal.getKind()).isEqualTo(SinkException.Kind.REJECTED);
     assertThatThrownBy(() -> openDriver(options, 1)).hasMessage(refusal.getMessage());
+  }
+
+  /** An attempt fails at once while a probe of an earlier one is still in the pooler's queue. */
+  private SinkDriver openPooledDriver(ConnectorOptions options, int vnode) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsMatching(
+            failure -> String.valueOf(failure.getMessage()).contains("no free server session"))
+        .until(() -> openVnodeDriver(options, SCHEMA, vnode), _ -> true);
   }
 
   private static String readPooledSession(PgBouncer pooler) throws SQLException {

@@ -126,6 +126,11 @@ public interface SqlSession {
    */
   boolean hasCrossKeyConstraint();
 
+  /** Implements {@link SinkConnection#hasLockConflicts}. */
+  default boolean hasLockConflicts() throws SQLException {
+    return false;
+  }
+
   /** Implements {@link SinkConnection#setRecordedStore}. */
   default void setRecordedStore(StoreIdentity store) {}
 

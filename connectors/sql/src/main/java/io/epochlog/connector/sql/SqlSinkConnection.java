@@ -257,6 +257,15 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   @Override
+  public boolean hasLockConflicts() throws SinkException {
+    try {
+      return session.hasLockConflicts();
+    } catch (SQLException e) {
+      throw closeAfterError(e);
+    }
+  }
+
+  @Override
   public boolean writeChanges(ChangeBatch changes) throws SinkException {
     try {
       // The changes take the memory of the buffer.
