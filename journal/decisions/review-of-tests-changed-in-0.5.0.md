@@ -71,4 +71,4 @@ The review found three, and read their fixes in `b2f423c1` and `3e8d8468`:
 | `SimulatedReader.startSession` | Tightened: the head must cover the epochs that were stored before the request, and the branch records no coverage. |
 | `ReplayModelIT`: start at a time | Tightened: the epoch replaces the time only after a leader kill, and the time must then be refused. |
 | `StoreReplicas` | Tightened: the exception ends once a leader has answered a read of the restored table. Seed 73100096 and 500 new seeds of `restores` pass. |
-| `EmbeddedCandidateTest` | Not tightened; the expected failure remains. |
+| `EmbeddedCandidateTest` | Tightened: exactly the newest 500 candidates stay restorable, each older one is refused without a saved row, and the discard at the limit is tested again. The expected failure remains. |

@@ -22,4 +22,4 @@ An application that restarts again and again without storing keeps one checkpoin
 
 ## Test
 
-`EmbeddedCandidateTest.restoresACheckpointThatIsStoredAfterManyRestarts`, `discardsTheOldestCandidateAboveTheLimit`, `AbandonedAttemptTest`, and the expected failure `restoresACheckpointThatIsStoredAfterFiveHundredLaterOnes`
+`EmbeddedCandidateTest.restoresACheckpointThatIsStoredAfterManyRestarts`, `discardsOnlyTheOldestCandidatesAboveTheLimit`, `AbandonedAttemptTest`, and the expected failure `restoresACheckpointThatIsStoredAfterFiveHundredLaterOnes`

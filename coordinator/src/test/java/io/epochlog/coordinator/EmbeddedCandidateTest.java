@@ -1,9 +1,13 @@
 package io.epochlog.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Several checkpoints of an embedded application for one epoch, of which any may be stored. */
@@ -43,15 +47,45 @@ class EmbeddedCandidateTest extends ExternalRunFixture {
   }
 
   @Test
-  void discardsTheOldestCandidateAboveTheLimit() {
+  void discardsOnlyTheOldestCandidatesAboveTheLimit() throws IOException {
+    List<ExternalCheckpoint> candidates = new ArrayList<>();
+    for (int count = 1; count <= 510; count++) {
+      candidates.add(prepareAndClose(EMBEDDED, start, count == 11 ? 7 : 1));
+      assertThat(describeLog(EMBEDDED).getPendingAttemptsCount()).isEqualTo(Math.min(count, 500));
+    }
+    coordinator.restartFromSnapshot();
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    for (ExternalCheckpoint discarded : candidates.subList(0, 10)) {
+      assertRefused(() -> restoreCheckpoint(discarded), "were discarded");
+      assertRefused(() -> commitCheckpoint(markStored(discarded, EMBEDDED)), "were discarded");
+    }
+    assertRows(0, 506);
+    candidates.subList(10, 510).forEach(kept -> verifyRestore(markStored(kept, EMBEDDED)));
+    restoreCheckpoint(candidates.get(10));
+    commitCheckpoint(prepareAndClose(EMBEDDED, candidates.get(10), 3));
+
+    assertRows(10, 0);
+  }
+
+  @Test
+  void continuesAboveTheLimitWithAndWithoutADiscard() {
     for (int restart = 0; restart < 510; restart++) {
       prepareAndClose(EMBEDDED, start, 1);
     }
     assertRows(0, 500);
+    ExternalCheckpoint committed = prepareAndClose(EMBEDDED, start, 3);
+    commitCheckpoint(committed);
+    assertRows(3, 0);
+    for (int restart = 0; restart < 500; restart++) {
+      prepareAndClose(EMBEDDED, committed, 1);
+    }
 
-    commitCheckpoint(prepareAndClose(EMBEDDED, start, 3));
+    prepareCheckpoint(createDiscard(committed));
 
     assertRows(3, 0);
+    commitCheckpoint(prepareAndClose(EMBEDDED, committed, 2));
+    assertRows(5, 0);
   }
 
   @Test
@@ -63,6 +97,8 @@ class EmbeddedCandidateTest extends ExternalRunFixture {
 
     ExpectedFailure.assertFailsWith(
         "the cuts of writer attempt 1 were discarded", () -> restoreCheckpoint(storedLate));
+
+    assertRows(0, 1000);
   }
 
   @Test
