@@ -215,6 +215,7 @@
                 </goals>
                 <configuration>
                   <includes>
+                    <include>CancellationIT</include>
                     <include>ChangelogModelIT</include>
                     <include>CheckpointProtocolIT</include>
                     <include>OpenUpdateIT</include>

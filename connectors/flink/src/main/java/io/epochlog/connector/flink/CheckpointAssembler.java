@@ -61,6 +61,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   private static final long serialVersionUID = 1L;
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointAssembler.class);
 
+  /** A checkpoint of the log, which is saved once Flink completes {@code checkpointId} or later. */
+  private record Committable(long checkpointId, Checkpoint checkpoint) {}
+
   private final LogAddress address;
   private final long graphToken;
   private final Set<SinkFlag> flags;
@@ -88,6 +91,11 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   /** The last prepared checkpoint, if only the job manager's memory can hold it. */
   private transient @Nullable Checkpoint checkpointWithoutLocation;
 
+  /** The emitted checkpoints that may be uncommitted, oldest first. */
+  private transient List<Committable> committables;
+
+  private transient long lastCompletedId;
+
   CheckpointAssembler(LogAddress address, long graphToken, Set<SinkFlag> flags) {
     this.graphToken = graphToken;
     this.address = address;
@@ -97,6 +105,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   @Override
   public void initializeState(StateInitializationContext context) throws Exception {
     super.initializeState(context);
+    committables = new ArrayList<>();
     JobValidation.verifyTask(getContainingTask().getEnvironment());
     OperatorStateStore store = context.getOperatorStateStore();
     checkpointState =
@@ -135,7 +144,10 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   public void close() throws Exception {
     try (LogLease unused = lease) {
       super.close();
-      releaseCheckpointWithoutLocation();
+      // Flink also closes an operator whose initialization has not begun.
+      if (committables != null && !committables.isEmpty()) {
+        resolveCheckpointsOfEndingJob();
+      }
     }
   }
 
@@ -216,6 +228,9 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   public void notifyCheckpointComplete(long checkpointId) throws Exception {
     super.notifyCheckpointComplete(checkpointId);
     locationsByCheckpointId.headMap(checkpointId).clear();
+    // This call also follows a commit that has failed, so only the previous notice proves one.
+    committables.removeIf(committable -> committable.checkpointId() <= lastCompletedId);
+    lastCompletedId = checkpointId;
   }
 
   @Override
@@ -224,28 +239,52 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     locationsByCheckpointId.remove(checkpointId);
   }
 
-  /** Lets the next submission replace a checkpoint that ends with this job. */
-  private void releaseCheckpointWithoutLocation() throws InterruptedException {
-    Checkpoint prepared = checkpointWithoutLocation;
+  /**
+   * Commits the completed checkpoints that Flink deletes with this job, because its sources may have
+   * committed their positions. Only then may the next submission replace the others.
+   */
+  private void resolveCheckpointsOfEndingJob() throws InterruptedException {
     Environment task = getContainingTask().getEnvironment();
-    // A program can set a storage that retains checkpoints at a path that no task knows.
-    if (prepared == null
-        || task.getJobConfiguration().get(CheckpointingOptions.EXTERNALIZED_CHECKPOINT_RETENTION)
-            != ExternalizedCheckpointRetention.NO_EXTERNALIZED_CHECKPOINTS
-        || !JobTermination.isJobEnding(task)) {
+    ExternalizedCheckpointRetention retention =
+        task.getJobConfiguration().get(CheckpointingOptions.EXTERNALIZED_CHECKPOINT_RETENTION);
+    if (retention == ExternalizedCheckpointRetention.RETAIN_ON_CANCELLATION
+        || !isCheckpointingEnabled()) {
       return;
     }
+    JobTermination termination = JobTermination.fetchTermination(task, lastBarrierId).orElse(null);
+    if (termination == null) {
+      return;
+    }
+    try {
+      for (Committable committable : committables) {
+        if (committable.checkpointId() <= termination.lastCompletedId()) {
+          session.commitCheckpoint(committable.checkpoint(), /* isStored= */ true);
+        }
+      }
+      // A program can set a storage that retains checkpoints at a path that no task knows.
+      if (checkpointWithoutLocation != null
+          && termination.isFinal()
+          && retention == ExternalizedCheckpointRetention.NO_EXTERNALIZED_CHECKPOINTS) {
+        releaseCheckpoint(checkpointWithoutLocation);
+      }
+    } catch (RpcException failure) {
+      LOG.warn(
+          "Checkpoint {} has completed and ends with this job, but job {} may lack its rows",
+          termination.lastCompletedId(),
+          address.jobName(),
+          failure);
+    }
+  }
+
+  /** Has no effect if {@code prepared} is committed. */
+  private void releaseCheckpoint(Checkpoint prepared) {
     List<CheckpointLocation> locations = new ArrayList<>(locationsByCheckpointId.values());
     locations.add(
         CheckpointLocation.newBuilder()
             .setEpoch(prepared.getEpoch())
             .setName(MetadataFiles.ENDED_JOB_LOCATION)
             .build());
-    try {
-      session.prepareCheckpoint(prepared, locations);
-    } catch (RpcException failure) {
-      LOG.warn("The next submission may need withDiscardPendingCheckpoint()", failure);
-    }
+    session.prepareCheckpoint(prepared, locations);
   }
 
   private boolean isCheckpointingEnabled() {
@@ -351,6 +390,7 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
       lastCheckpoint =
           session.createNext(
               lastCheckpoint, cuts, keyMapping.setKeyGroupCount(keyGroupCount).build(), endsRun);
+      committables.add(new Committable(checkpointId, lastCheckpoint));
       output.collect(new StreamRecord<>(new CommittableSummary<>(0, 1, checkpointId, 1, 0, 0)));
       output.collect(
           new StreamRecord<>(new CommittableWithLineage<>(lastCheckpoint, checkpointId, 0)));

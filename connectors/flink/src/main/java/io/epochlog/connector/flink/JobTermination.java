@@ -2,43 +2,88 @@ package io.epochlog.connector.flink;
 
 import java.lang.reflect.Method;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobStatus;
+import org.apache.flink.runtime.checkpoint.AbstractCheckpointStats;
+import org.apache.flink.runtime.checkpoint.CheckpointStatsHistory;
+import org.apache.flink.runtime.checkpoint.CheckpointStatsSnapshot;
 import org.apache.flink.runtime.execution.Environment;
 import org.apache.flink.runtime.jobmaster.JobMasterGateway;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the job manager why a task ends, because Flink cancels tasks for a restart too. */
-final class JobTermination {
+/**
+ * What the job manager knows of a job that will not restart. Flink cancels tasks for a restart too,
+ * and a cancellation can overtake the completion notice of a checkpoint.
+ *
+ * @param lastCompletedId of the last completed checkpoint that is no savepoint, or 0
+ * @param isFinal whether it is proven that no later checkpoint of the task has completed
+ */
+record JobTermination(long lastCompletedId, boolean isFinal) {
   private static final Logger LOG = LoggerFactory.getLogger(JobTermination.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  private JobTermination() {}
+  /** Flink returns its previous statistics while another thread updates them. */
+  private static final int MAX_STATISTICS_REQUEST_COUNT = 10;
 
-  /** Returns true only if the job of {@code task} will not restart. */
-  static boolean isJobEnding(Environment task) throws InterruptedException {
+  /** The result is empty if the job of {@code task} may restart. */
+  static Optional<JobTermination> fetchTermination(Environment task, long lastBarrierId)
+      throws InterruptedException {
     try {
-      Object jobManager =
-          PrivateFields.readField(task.getGlobalAggregateManager(), "jobMasterGateway");
-      Method request =
-          Arrays.stream(JobMasterGateway.class.getMethods())
-              .filter(method -> method.getName().equals("requestJobStatus"))
-              .findAny()
-              .orElseThrow(NoSuchMethodException::new);
-      // Flink 1.20 has its own class for the timeout.
-      Class<?> timeoutType = request.getParameterTypes()[0];
-      Object timeout =
-          timeoutType == Duration.class
-              ? TIMEOUT
-              : timeoutType.getMethod("fromDuration", Duration.class).invoke(null, TIMEOUT);
-      Object status = ((Future<?>) request.invoke(jobManager, timeout)).get();
-      return status == JobStatus.CANCELLING || status == JobStatus.FAILING;
+      Object status = callJobManager(task, "requestJobStatus");
+      if (status != JobStatus.CANCELLING && status != JobStatus.FAILING) {
+        return Optional.empty();
+      }
+      // The change to that status has aborted all checkpoints in progress.
+      for (int requestCount = 1; ; requestCount++) {
+        CheckpointStatsSnapshot statistics =
+            (CheckpointStatsSnapshot) callJobManager(task, "requestCheckpointStats");
+        JobTermination termination = readHistory(statistics.getHistory(), lastBarrierId);
+        if (termination.isFinal() || requestCount == MAX_STATISTICS_REQUEST_COUNT) {
+          return Optional.of(termination);
+        }
+      }
     } catch (ReflectiveOperationException | ExecutionException failure) {
       LOG.warn("Cannot determine whether the job will restart", failure);
-      return false;
+      return Optional.empty();
     }
+  }
+
+  private static JobTermination readHistory(CheckpointStatsHistory history, long lastBarrierId) {
+    AbstractCheckpointStats completed = history.getLatestCompletedCheckpoint();
+    List<AbstractCheckpointStats> checkpoints = new ArrayList<>(history.getCheckpoints());
+    Stream.of(completed, history.getLatestFailedCheckpoint())
+        .flatMap(Stream::ofNullable)
+        .forEach(checkpoints::add);
+    return new JobTermination(
+        completed == null ? 0 : completed.getCheckpointId(),
+        checkpoints.stream().anyMatch(entry -> entry.getCheckpointId() >= lastBarrierId)
+            && checkpoints.stream()
+                .filter(entry -> entry.getCheckpointId() <= lastBarrierId)
+                .noneMatch(entry -> entry.getStatus().isInProgress()));
+  }
+
+  private static Object callJobManager(Environment task, String methodName)
+      throws ReflectiveOperationException, ExecutionException, InterruptedException {
+    Object jobManager =
+        PrivateFields.readField(task.getGlobalAggregateManager(), "jobMasterGateway");
+    Method request =
+        Arrays.stream(JobMasterGateway.class.getMethods())
+            .filter(method -> method.getName().equals(methodName))
+            .findAny()
+            .orElseThrow(NoSuchMethodException::new);
+    // Flink 1.20 has its own class for the timeout.
+    Class<?> timeoutType = request.getParameterTypes()[0];
+    Object timeout =
+        timeoutType == Duration.class
+            ? TIMEOUT
+            : timeoutType.getMethod("fromDuration", Duration.class).invoke(null, TIMEOUT);
+    return ((Future<?>) request.invoke(jobManager, timeout)).get();
   }
 }
