@@ -22,11 +22,13 @@ import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
+import org.apache.flink.table.functions.ScalarFunction;
 import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
 import org.apache.flink.table.types.logical.BigIntType;
 import org.apache.flink.types.Row;
@@ -45,7 +47,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(300)
 @Tag("oldest-flink")
-class SqlRetractionIT {
+public class SqlRetractionIT {
   private static final String KEYLESS_COLUMNS = "id BIGINT NOT NULL, total BIGINT, fees BIGINT";
   private static final String COLUMNS = KEYLESS_COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED";
   private static final String COPY = "SELECT * FROM changes";
@@ -216,6 +218,36 @@ class SqlRetractionIT {
         "[1, 10, 2]", () -> assertThat(rows).filteredOn(row -> row.startsWith("[1,")).isEmpty());
   }
 
+  /** The retraction of key 2 at rank 2 has the values of its new row at rank 1. */
+  @Test
+  void storedTopNWithoutStateTtlKeepsAMovedKeyWithANondeterministicColumn() throws Exception {
+    runStoredPlan(
+        """
+        SELECT id, total, read_clock(id_rank) FROM (
+          SELECT *, ROW_NUMBER() OVER (ORDER BY total DESC) AS id_rank FROM (
+            SELECT id, SUM(amount) AS total FROM (VALUES (1, 30), (2, 20), (1, -25)) AS v (id, amount) GROUP BY id))
+        WHERE id_rank <= 2
+        """,
+        Duration.ZERO);
+
+    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[2, 20, 1]", "[1, 5, 1]");
+  }
+
+  /** The second partition stands for the first after its expiry. */
+  @Test
+  void storedTopNDeletesAKeyThatWasInsertedAgainIfOnlyThePlanHasAStateTtl() throws Exception {
+    runStoredPlan(
+        """
+        SELECT id, total, id_rank FROM (
+          SELECT *, ROW_NUMBER() OVER (PARTITION BY part ORDER BY total DESC) AS id_rank
+          FROM (VALUES (1, 10, 0), (8, 60, 1), (1, 11, 1), (3, 20, 1)) AS v (id, total, part))
+        WHERE id_rank <= 2
+        """,
+        Duration.ofHours(1));
+
+    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[8, 60, 1]", "[3, 20, 2]");
+  }
+
   @Test
   void secondRunRetractsTheRowsOfTheFirst() throws Exception {
     changes = List.of("-D[9, 0, 0]", "+I[1, 10, 0]", "+I[2, 20, 0]");
@@ -346,10 +378,33 @@ class SqlRetractionIT {
     tables.createTemporaryView(
         "changes",
         tables.fromChangelogStream(addChanges(environment, idleIndex), schema.build(), inputMode));
+    createSinkTable(tables, columns, options);
+    return tables.executeSql("INSERT INTO t " + query).getJobClient().orElseThrow();
+  }
+
+  /** {@code stateTtl} is set only while the plan is compiled. */
+  private void runStoredPlan(String query, Duration stateTtl) throws Exception {
+    configuration.setString("table.exec.sink.upsert-materialize", "NONE");
+    configuration.setString("parallelism.default", "1");
+    StreamTableEnvironment compiling = createEnvironmentForStoredPlan();
+    compiling.getConfig().setIdleStateRetention(stateTtl);
+    String plan = compiling.compilePlanSql("INSERT INTO t " + query).asJsonString();
+    createEnvironmentForStoredPlan().executePlan(PlanReference.fromJsonString(plan)).await();
+  }
+
+  private StreamTableEnvironment createEnvironmentForStoredPlan() {
+    StreamTableEnvironment tables =
+        StreamTableEnvironment.create(
+            StreamExecutionEnvironment.createLocalEnvironment(configuration));
+    createSinkTable(tables, COLUMNS, ", 'sink.insert-only' = 'false', 'plan-version' = '0.5'");
+    tables.createTemporarySystemFunction("read_clock", FakeClock.class);
+    return tables;
+  }
+
+  private void createSinkTable(StreamTableEnvironment tables, String columns, String options) {
     tables.executeSql(
         "CREATE TABLE t (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)"
             .formatted(columns, fixture.getConfigFile(), jobName, options));
-    return tables.executeSql("INSERT INTO t " + query).getJobClient().orElseThrow();
   }
 
   /** Has the operator ids and the state of that release's SQL sink. */
@@ -418,6 +473,22 @@ class SqlRetractionIT {
       }
     }
     return rows;
+  }
+
+  /** Advances after the second row. */
+  public static final class FakeClock extends ScalarFunction {
+    private static final long serialVersionUID = 1L;
+
+    private int callCount;
+
+    public long eval(Long unusedRank) {
+      return ++callCount <= 2 ? 0 : 1;
+    }
+
+    @Override
+    public boolean isDeterministic() {
+      return false;
+    }
   }
 
   private static final class PositionalRowStore

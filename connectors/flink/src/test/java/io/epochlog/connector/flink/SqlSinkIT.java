@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Throwables;
-import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -123,7 +122,9 @@ class SqlSinkIT {
         .until(() -> fixture.queryValues(jobName, "SELECT id FROM totals").size() == 3);
     IDLE_INDEX.set(Long.MAX_VALUE);
 
-    ExpectedFailure.assertFailsWith("an UPDATE_BEFORE has had no later record", result::await);
+    result.await();
+
+    assertTable(2033L);
   }
 
   /** A source may stall between the halves of an update. */

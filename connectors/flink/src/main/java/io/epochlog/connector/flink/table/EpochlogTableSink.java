@@ -97,7 +97,7 @@ final class EpochlogTableSink implements DynamicTableSink {
       @Override
       public DataStreamSink<?> consumeDataStream(
           ProviderContext provider, DataStream<RowData> input) {
-        return addSink(input, hasUpdates);
+        return addSink(provider, input, hasUpdates);
       }
     };
   }
@@ -112,6 +112,10 @@ final class EpochlogTableSink implements DynamicTableSink {
     return EpochlogTableFactory.IDENTIFIER;
   }
 
+  private boolean isStoredPlan() {
+    return isInsertOnly == null;
+  }
+
   private boolean mayHaveUpdates() {
     Optional<Boolean> hasOnlyInserts =
         Optional.ofNullable(isInsertOnly)
@@ -122,7 +126,7 @@ final class EpochlogTableSink implements DynamicTableSink {
                 "Flink does not tell the sink of a stored plan whether its query has updates; set 'sink.insert-only' to 'true' or 'false'"));
   }
 
-  private DataStreamSink<?> addSink(DataStream<RowData> input, boolean hasUpdates) {
+  private DataStreamSink<?> addSink(ProviderContext provider, DataStream<RowData> input, boolean hasUpdates) {
     // These ids do not depend on the plan, so the sink's state survives a change of the query.
     String uid = "epochlog sink " + options.get(EpochlogTableFactory.JOB);
     int parallelism =
@@ -138,12 +142,14 @@ final class EpochlogTableSink implements DynamicTableSink {
           .name(uid)
           .setParallelism(parallelism);
     }
+    QueryPlan plan = QueryPlan.readPlan(provider);
     boolean hasStateTtl =
-        !input.getExecutionEnvironment().getConfiguration().get(STATE_TTL).isZero();
+        !input.getExecutionEnvironment().getConfiguration().get(STATE_TTL).isZero()
+            || (isStoredPlan() && plan.mayHaveStateTtl());
     boolean hasAlignedBarriers =
         !input.getExecutionEnvironment().getCheckpointConfig().isUnalignedCheckpointsEnabled();
     EpochlogSink<RowData> sink = createSink().withPartitionedInput();
-    if (operators.completesUpdates(hasAlignedBarriers)) {
+    if (operators.completesUpdates(plan, hasAlignedBarriers)) {
       sink =
           sink.withDeleteOnUpdateTimeout()
               .withUpdateTimeout(
@@ -169,11 +175,10 @@ final class EpochlogTableSink implements DynamicTableSink {
 
   private RetractionGenerator createGenerator(
       QueryOperators operators, boolean hasStateTtl, boolean hasAlignedBarriers) {
-    boolean isStoredPlan = isInsertOnly == null;
     PlanVersion version =
         options
             .getOptional(EpochlogTableFactory.PLAN_VERSION)
-            .orElse(isStoredPlan ? null : PlanVersion.V0_5);
+            .orElse(isStoredPlan() ? null : PlanVersion.V0_5);
     boolean hasUnorderedRanks = operators.hasRank() && !operators.endsWithMaterializer();
     if (hasUnorderedRanks && version == null) {
       throw new ValidationException(
@@ -187,7 +192,7 @@ final class EpochlogTableSink implements DynamicTableSink {
         new GeneratorStart(options, columns, operators, version),
         /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
         /* hasUpdatesAsDeletes= */ operators.hasJoin(),
-        /* canStateExpire= */ hasStateTtl || isStoredPlan,
+        /* canStateExpire= */ hasStateTtl,
         /* completesRankMoves= */ operators.completesRankMoves(hasAlignedBarriers));
   }
 

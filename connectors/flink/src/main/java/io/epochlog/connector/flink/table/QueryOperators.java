@@ -1,6 +1,7 @@
 package io.epochlog.connector.flink.table;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
@@ -27,7 +28,7 @@ record QueryOperators(Transformation<?> last) {
 
   /** These hold no record beyond a barrier. */
   private static final List<String> SYNCHRONOUS_OPERATORS =
-      List.of("Calc", "Join", "ConstraintEnforcer", "StreamRecordTimestampInserter");
+      List.of("Calc", "Join", "ConstraintEnforcer", "StreamRecordTimestampInserter", "WatermarkAssigner", "MiniBatchAssigner");
 
   /** A Top-N may add a key's row at its new rank before it retracts the former one. */
   boolean hasRank() {
@@ -37,15 +38,20 @@ record QueryOperators(Transformation<?> last) {
   /** Returns whether each late retraction of a Top-N precedes the next barrier. */
   boolean completesRankMoves(boolean hasAlignedBarriers) {
     // A key that changes its partition is retracted by another subtask of the Top-N.
-    return hasAlignedBarriers && keepsCallsWhole(last, List.of(RANK), hasAlignedBarriers);
+    return hasAlignedBarriers && keepsCallsWhole(last, operator -> hasType(operator, RANK), hasAlignedBarriers);
   }
 
   /**
    * Returns whether no barrier can lie within an update, so that an {@code UPDATE_BEFORE} without a
    * successor at a barrier is a removal. A source's updates give no such guarantee.
    */
-  boolean completesUpdates(boolean hasAlignedBarriers) {
-    return keepsCallsWhole(last, UPDATE_PRODUCERS, hasAlignedBarriers);
+  boolean completesUpdates(QueryPlan plan, boolean hasAlignedBarriers) {
+    return keepsCallsWhole(
+        last,
+        operator ->
+            plan.insertOnlySources().contains(operator)
+                || UPDATE_PRODUCERS.stream().anyMatch(type -> hasType(operator, type)),
+        hasAlignedBarriers);
   }
 
   /** An outer join sends an update as a delete and an insert. */
@@ -91,12 +97,12 @@ record QueryOperators(Transformation<?> last) {
   }
 
   /**
-   * Returns whether all records of {@code output} stem from {@code producerTypes}, with no barrier
+   * Returns whether all records of {@code output} stem from producers, with no barrier
    * among those of one call.
    */
   private static boolean keepsCallsWhole(
-      Transformation<?> output, List<String> producerTypes, boolean hasAlignedBarriers) {
-    if (producerTypes.stream().anyMatch(type -> hasType(output, type))) {
+      Transformation<?> output, Predicate<Transformation<?>> isProducer, boolean hasAlignedBarriers) {
+    if (isProducer.test(output)) {
       return true;
     }
     boolean keepsBarriersInOrder =
@@ -106,7 +112,7 @@ record QueryOperators(Transformation<?> last) {
                 || SYNCHRONOUS_OPERATORS.stream().anyMatch(type -> hasType(output, type));
     return keepsBarriersInOrder
         && output.getInputs().stream()
-            .allMatch(input -> keepsCallsWhole(input, producerTypes, hasAlignedBarriers));
+            .allMatch(input -> keepsCallsWhole(input, isProducer, hasAlignedBarriers));
   }
 
   private static Stream<Transformation<?>> findLastStatefulOperators(Transformation<?> output) {
