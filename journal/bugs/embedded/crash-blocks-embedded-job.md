@@ -14,7 +14,7 @@ From feature level 0.5, if a backpressured writer has had only the commit reserv
 
 ## Cost
 
-A new Raft command. The replay waits 5 s. The cuts of the newest created checkpoint must stay, and can still block the replay. The error then names `discardPendingCheckpoint`.
+A new Raft command. The replay waits 5 s. The cuts of the newest created checkpoint must stay, and can still block the replay. The error then names `discardPendingCheckpoint`. The log cannot give them up itself: an application whose store write has failed sends the same requests as one whose write [lands late](late-store-loses-checkpoint.md), and the second would lose saved rows.
 
 ## Test
 

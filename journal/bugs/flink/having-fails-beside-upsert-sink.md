@@ -10,7 +10,9 @@
 
 **Rejected.** Turning the row into a `DELETE` in the generator, whose buffer of 4,096 retractions can overflow while the second half is in another channel. An operator before the shuffle would be exact, but changes the ids of other operators, and so breaks savepoints.
 
-**Limit.** A filter directly on a changelog source still needs the option. So does a join with an insert-only table, as an independent model tester showed: the operators that the sink sees do not state a source's row kinds. The expected failure is `SqlSinkIT.filteredAggregationDeletesKeysBehindAJoinWithInserts`.
+**Second fix.** An independent model tester showed that a join with an insert-only table still failed, because the operators that the sink sees do not state a source's row kinds. `QueryNodes` reads them from the planner's nodes, by reflection, and an insert-only source then counts like an aggregation. If the nodes are unreadable, the job fails as before. The test is `SqlSinkIT.filteredAggregationDeletesKeysBehindAJoinWithInserts`, formerly an expected failure.
+
+**Limit.** A filter directly on a changelog source still needs the option.
 
 **Cost.** None.
 

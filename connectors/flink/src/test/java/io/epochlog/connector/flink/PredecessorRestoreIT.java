@@ -92,13 +92,17 @@ class PredecessorRestoreIT extends CountingJobFixture {
     Files.createFile(metadataFile);
 
     CompletableFuture<?> result = job.getJobExecutionResult();
+    // The local cluster ends with its job, and may then leave a request unanswered.
     await()
         .atMost(Duration.ofMinutes(1))
         .ignoreExceptions()
         .until(
             () ->
                 result.isDone()
-                    || job.triggerSavepoint(directory, SavepointFormatType.CANONICAL).get()
+                    || CompletableFuture.anyOf(
+                                result,
+                                job.triggerSavepoint(directory, SavepointFormatType.CANONICAL))
+                            .get()
                         != null);
     assertThatThrownBy(() -> result.get(30, TimeUnit.SECONDS)).hasStackTraceContaining(REFUSAL);
     assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())

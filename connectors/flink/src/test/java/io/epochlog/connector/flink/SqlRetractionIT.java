@@ -6,6 +6,18 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
+import java.io.DataInputStream;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.flink.core.memory.DataInputViewStreamWrapper;
+import org.apache.flink.runtime.checkpoint.Checkpoints;
+import org.apache.flink.runtime.checkpoint.OperatorState;
+import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
+import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
+import org.apache.flink.runtime.state.OperatorBackendSerializationProxy;
+import org.apache.flink.runtime.state.OperatorStateHandle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -328,6 +340,92 @@ public class SqlRetractionIT {
     assertThat(readCurrentRows()).containsExactly("[1, 15, 0]");
   }
 
+  /** Debezium sends a tombstone after each delete. */
+  @Test
+  void planOfRelease04SavesARepeatedDeleteOfAnUpsertSourceOnce() throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]", "+I[2, 20, 0]", "-D[2, null, null]", "-D[2, null, null]");
+    stopAtIndex(startJobOfRelease04(1), 1);
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'plan-version' = '0.4'", COPY);
+
+    assertThat(readLog())
+        .containsExactlyInAnyOrder("+I[1, 10, 0]", "+I[2, 20, 0]", "-D[2, 20, 0]");
+  }
+
+  @Test
+  void planOfRelease04DeletesAnEarlierRowOfARetractSource() throws Exception {
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]", "-D[1, 10, 0]");
+    stopAtIndex(startJobOfRelease04(1), 1);
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'plan-version' = '0.4'", COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[2, 20, 0]");
+  }
+
+  /** That release would ignore the stored rows, and save updates without their former rows. */
+  @Test
+  void savepointIsUnreadableWithoutTheClassesOfThisRelease() throws Exception {
+    setInserts("+I[1, 10, 0]", "+I[1, 20, 0]");
+    runAndStop(COLUMNS, SUMS, 1);
+    ClassLoader current = getClass().getClassLoader();
+    ClassLoader release04 =
+        new ClassLoader(current) {
+          @Override
+          protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+            if (name.endsWith("NeedsEpochlog05OrLater")) {
+              throw new ClassNotFoundException(name);
+            }
+            return super.loadClass(name, resolve);
+          }
+        };
+
+    readOperatorStates(current);
+    assertThatThrownBy(() -> readOperatorStates(release04))
+        .hasStackTraceContaining("NeedsEpochlog05OrLater");
+  }
+
+  @Test
+  void storedPlanTakesTheOptionsThatItsTableHasGained() throws Exception {
+    StreamTableEnvironment tables = createEnvironmentForStoredPlan();
+    tables.executeSql("ALTER TABLE t RESET ('plan-version', 'sink.insert-only')");
+    String insert =
+        """
+        INSERT INTO t SELECT id, total, id_rank FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY total DESC) AS id_rank
+          FROM (VALUES (1, 10), (2, 20)) AS v (id, total)) WHERE id_rank <= 2
+        """;
+    PlanReference plan = PlanReference.fromJsonString(tables.compilePlanSql(insert).asJsonString());
+
+    createEnvironmentForStoredPlan().executePlan(plan).await();
+
+    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[2, 20, 1]", "[1, 10, 2]");
+  }
+
+  /** Reads the serializers of the last savepoint's operator states, as each restore does. */
+  private void readOperatorStates(ClassLoader loader) throws IOException {
+    String savepoint = configuration.getString("execution.state-recovery.path", "");
+    CheckpointMetadata metadata;
+    try (DataInputStream input =
+        new DataInputStream(
+            Files.newInputStream(Path.of(URI.create(savepoint)).resolve("_metadata")))) {
+      metadata = Checkpoints.loadCheckpointMetadata(input, loader, savepoint);
+    }
+    for (OperatorState operator : metadata.getOperatorStates()) {
+      for (OperatorSubtaskState subtask : operator.getStates()) {
+        for (OperatorStateHandle handle : subtask.getManagedOperatorState()) {
+          if (!handle.getStateNameToPartitionOffsets().isEmpty()) {
+            try (InputStream input = handle.openInputStream()) {
+              new OperatorBackendSerializationProxy(loader)
+                  .read(new DataInputViewStreamWrapper(input));
+            }
+          }
+        }
+      }
+    }
+  }
+
   /**
    * Key 1 returns at its former rank, and the last row displaces it. The second partition of the
    * Top-N stands for the first after its expiry, so the test does not wait for a TTL.
@@ -384,8 +482,6 @@ public class SqlRetractionIT {
 
   /** {@code stateTtl} is set only while the plan is compiled. */
   private void runStoredPlan(String query, Duration stateTtl) throws Exception {
-    configuration.setString("table.exec.sink.upsert-materialize", "NONE");
-    configuration.setString("parallelism.default", "1");
     StreamTableEnvironment compiling = createEnvironmentForStoredPlan();
     compiling.getConfig().setIdleStateRetention(stateTtl);
     String plan = compiling.compilePlanSql("INSERT INTO t " + query).asJsonString();
@@ -393,6 +489,8 @@ public class SqlRetractionIT {
   }
 
   private StreamTableEnvironment createEnvironmentForStoredPlan() {
+    configuration.setString("table.exec.sink.upsert-materialize", "NONE");
+    configuration.setString("parallelism.default", "1");
     StreamTableEnvironment tables =
         StreamTableEnvironment.create(
             StreamExecutionEnvironment.createLocalEnvironment(configuration));
@@ -429,7 +527,8 @@ public class SqlRetractionIT {
                         row.setLong(0, record.getLong(0))
                             .setLong(1, record.getLong(1))
                             .setLong(2, record.getLong(2)))
-                .withPartitionedInput())
+                .withPartitionedInput()
+                .withStartWithoutState())
         .uid(uid);
     return environment.executeAsync();
   }

@@ -71,6 +71,19 @@ public final class EpochlogTableFactory
         UPDATE_TIMEOUT);
   }
 
+  /** A stored plan has its tables' options, and takes only these from the catalog. */
+  @Override
+  public Set<ConfigOption<?>> forwardOptions() {
+    return Set.of(
+        PLAN_VERSION,
+        IGNORE_EARLIER_ROWS,
+        INSERT_ONLY,
+        START_WITHOUT_STATE,
+        DISCARD_PENDING_CHECKPOINT,
+        DELETE_ON_UPDATE_TIMEOUT,
+        UPDATE_TIMEOUT);
+  }
+
   @Override
   public DynamicTableSink createDynamicTableSink(Context context) {
     ReadableConfig options = validateOptions(context);

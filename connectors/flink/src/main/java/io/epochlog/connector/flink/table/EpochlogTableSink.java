@@ -142,14 +142,14 @@ final class EpochlogTableSink implements DynamicTableSink {
           .name(uid)
           .setParallelism(parallelism);
     }
-    QueryPlan plan = QueryPlan.readPlan(provider);
+    QueryNodes nodes = QueryNodes.readNodes(provider);
     boolean hasStateTtl =
         !input.getExecutionEnvironment().getConfiguration().get(STATE_TTL).isZero()
-            || (isStoredPlan() && plan.mayHaveStateTtl());
+            || (isStoredPlan() && nodes.mayHaveStateTtl());
     boolean hasAlignedBarriers =
         !input.getExecutionEnvironment().getCheckpointConfig().isUnalignedCheckpointsEnabled();
     EpochlogSink<RowData> sink = createSink().withPartitionedInput();
-    if (operators.completesUpdates(plan, hasAlignedBarriers)) {
+    if (operators.completesUpdates(nodes, hasAlignedBarriers)) {
       sink =
           sink.withDeleteOnUpdateTimeout()
               .withUpdateTimeout(
@@ -164,7 +164,7 @@ final class EpochlogTableSink implements DynamicTableSink {
         .transform(
             "Retraction generator",
             input.getType(),
-            createGenerator(operators, hasStateTtl, hasAlignedBarriers))
+            createGenerator(operators, nodes, hasStateTtl, hasAlignedBarriers))
         .uid(uid + ": retractions")
         .setParallelism(parallelism)
         .sinkTo(sink)
@@ -174,7 +174,7 @@ final class EpochlogTableSink implements DynamicTableSink {
   }
 
   private RetractionGenerator createGenerator(
-      QueryOperators operators, boolean hasStateTtl, boolean hasAlignedBarriers) {
+      QueryOperators operators, QueryNodes nodes, boolean hasStateTtl, boolean hasAlignedBarriers) {
     PlanVersion version =
         options
             .getOptional(EpochlogTableFactory.PLAN_VERSION)
@@ -189,7 +189,7 @@ final class EpochlogTableSink implements DynamicTableSink {
             options.get(EpochlogTableFactory.CONFIG), options.get(EpochlogTableFactory.JOB)),
         key,
         new TableMapper(columns),
-        new GeneratorStart(options, columns, operators, version),
+        new GeneratorStart(options, columns, operators, nodes, version),
         /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
         /* hasUpdatesAsDeletes= */ operators.hasJoin(),
         /* canStateExpire= */ hasStateTtl,

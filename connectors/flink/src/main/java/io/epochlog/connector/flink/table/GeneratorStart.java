@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.apache.flink.api.common.state.BroadcastState;
+import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.configuration.ReadableConfig;
@@ -29,6 +30,14 @@ final class GeneratorStart implements Serializable {
       Arrays.stream(ChangelogMode.class.getMethods())
           .anyMatch(method -> method.getName().equals("keyOnlyDeletes"));
 
+  /**
+   * Release 0.4.0 would restore this operator without its rows. Flink refuses state whose class is
+   * missing, and its error has the name of that class. Savepoints store the name.
+   */
+  enum StateNeedsEpochlog05OrLater {
+    FORMAT
+  }
+
   private final String jobName;
   private final List<TableColumn> columns;
   private final @Nullable PlanVersion planVersion;
@@ -44,11 +53,15 @@ final class GeneratorStart implements Serializable {
   /** Whether the input's retractions of an earlier run's rows would not reach the generator. */
   private final boolean needsEarlierRun;
 
+  /** Whether an upsert source may lack the normalizer that drops the deletes of absent keys. */
+  private final boolean mayRepeatDeletes;
+
   /** {@code planVersion} is null for a stored plan that does not state it. */
   GeneratorStart(
       ReadableConfig options,
       List<TableColumn> columns,
       QueryOperators operators,
+      QueryNodes nodes,
       @Nullable PlanVersion planVersion) {
     jobName = options.get(EpochlogTableFactory.JOB);
     this.columns = columns;
@@ -60,15 +73,17 @@ final class GeneratorStart implements Serializable {
     needsRestoredRows =
         mayLackUpdateBefore || operators.endsWithMaterializer() || operators.hasRank();
     needsEarlierRun = mayLackUpdateBefore || operators.onlyRepairsChangelog();
+    mayRepeatDeletes = mayLackUpdateBefore && nodes.mayHaveUpsertSource();
   }
 
   /**
    * The result of {@link #verifyStart}.
    *
-   * @param hasAllKeys whether the generator has seen each row of the log
+   * @param retractsEarlierRows whether the retraction of a key that the generator lacks belongs to
+   *     a row of an earlier run
    * @param needsMigration whether its state is that of release 0.4.0
    */
-  record Result(boolean hasAllKeys, boolean needsMigration) {}
+  record Result(boolean retractsEarlierRows, boolean needsMigration) {}
 
   /** {@code hasKeyedState} says whether the restored checkpoint had a generator. */
   Result verifyStart(
@@ -96,7 +111,12 @@ final class GeneratorStart implements Serializable {
         context
             .getOperatorStateStore()
             .getBroadcastState(new MapStateDescriptor<>("precisions", Types.STRING, Types.INT)));
-    return new Result(flags.get(HAS_ALL_KEYS), needsMigration);
+    context
+        .getOperatorStateStore()
+        .getListState(
+            new ListStateDescriptor<>("format", Types.ENUM(StateNeedsEpochlog05OrLater.class)))
+        .update(List.of(StateNeedsEpochlog05OrLater.FORMAT));
+    return new Result(!flags.get(HAS_ALL_KEYS) && !mayRepeatDeletes, needsMigration);
   }
 
   private void verifyNewState(boolean hasAllKeys, boolean isRestored) {

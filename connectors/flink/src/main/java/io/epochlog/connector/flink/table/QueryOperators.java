@@ -45,11 +45,11 @@ record QueryOperators(Transformation<?> last) {
    * Returns whether no barrier can lie within an update, so that an {@code UPDATE_BEFORE} without a
    * successor at a barrier is a removal. A source's updates give no such guarantee.
    */
-  boolean completesUpdates(QueryPlan plan, boolean hasAlignedBarriers) {
+  boolean completesUpdates(QueryNodes nodes, boolean hasAlignedBarriers) {
     return keepsCallsWhole(
         last,
         operator ->
-            plan.insertOnlySources().contains(operator)
+            nodes.insertOnlySources().contains(operator)
                 || UPDATE_PRODUCERS.stream().anyMatch(type -> hasType(operator, type)),
         hasAlignedBarriers);
   }

@@ -55,7 +55,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   private transient LogLease log;
   private transient TypeSerializer<RowData> serializer;
   private transient CurrentRows currentRows;
-  private transient boolean hasAllKeys;
+  private transient boolean retractsEarlierRows;
 
   /** In order of arrival. Each waits for its key's next row, but not beyond a barrier. */
   private transient Map<List<Object>, RowData> pendingRetractionsByKey;
@@ -102,7 +102,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
             context,
             hasKeyedState,
             () -> client.createSession("", 0).fetchHead(0).checkpoint().getEpoch() > 0);
-    hasAllKeys = result.hasAllKeys();
+    retractsEarlierRows = result.retractsEarlierRows();
     currentRows = new CurrentRows(context.getKeyedStateStore(), client.getSchema(), key, mapper);
     if (result.needsMigration()) {
       currentRows.migrateRows(getKeyedStateBackend(), serializer);
@@ -130,7 +130,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
       addRow(record, former);
     } else if (former != null) {
       applyRetraction(record, former);
-    } else if (!hasAllKeys) {
+    } else if (retractsEarlierRows) {
       retractRow(serializer.copy(record), record.getRowKind());
     }
   }

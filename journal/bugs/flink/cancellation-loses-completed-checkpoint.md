@@ -1,0 +1,17 @@
+# A cancellation lost the rows of a completed Flink checkpoint
+
+**Found by** an independent model tester of the fix for [refused successors](cancelled-job-is-refused.md), by reading. A variant of that tester's script then showed it on processes.
+
+**Symptom.** Three jobs copied one log into another, with a checkpoint directory and Flink's default retention. They were cancelled while the target's coordinator restarted. Their successors without state skipped 8,492 rows, and 6,489 on release 0.4.0, without an error.
+
+**Cause.** Flink completed a checkpoint, and the source committed its position. The cancellation ended the sink's commit, or overtook its completion notice. Flink deleted the checkpoint, and the successor took the missing file as proof that it had never completed. Without a checkpoint directory, 0.4.0 refused the successor. The fix of that refusal extended the loss to such jobs, but only for an overtaken notice: its own request kept the client open, so a commit in flight still arrived. No release has that variant.
+
+**Fix.** While it closes in an ending job, `CheckpointAssembler` asks the job manager for the last completed checkpoint, and commits up to it. It gives up the later ones only after that, and only if the job manager's history shows that they were aborted. A job that retains its checkpoints is unchanged.
+
+**Open.** No commit happens if the job ends between two restarts, or if no coordinator answers for 60 s. With a checkpoint directory, the successor then finds the same requests in the log and the same empty directory as after a checkpoint that never completed. To commit would deliver rows that were never saved, and to refuse would stop the successor of most failed jobs. Without a directory the successor is refused, which is right for a checkpoint that may have completed. The expected failure is `CancellationIT.commitsACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns`.
+
+**No bug.** The same tester counted 3 to 36 duplicates for each job whose successors had no state. From reading: a checkpoint may lie within a source's epoch, and the source commits only whole epochs. `sink.start-without-state` is for new input, and the manual now names the repetition.
+
+**Cost.** Two requests to the job manager and up to three to the coordinator when such a job ends. While no coordinator answers, they delay a cancellation by up to 60 s. That now includes jobs with a checkpoint directory.
+
+**Test.** `CancellationIT`. Both cases lost all rows of the checkpoint before the fix.
