@@ -240,8 +240,8 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   }
 
   /**
-   * Commits the completed checkpoints that Flink deletes with this job, because its sources may have
-   * committed their positions. Only then may the next submission replace the others.
+   * Commits the completed checkpoints that Flink deletes with this job, because its sources may
+   * have committed their positions. Only then may the next submission replace the others.
    */
   private void resolveCheckpointsOfEndingJob() throws InterruptedException {
     Environment task = getContainingTask().getEnvironment();

@@ -126,7 +126,8 @@ final class EpochlogTableSink implements DynamicTableSink {
                 "Flink does not tell the sink of a stored plan whether its query has updates; set 'sink.insert-only' to 'true' or 'false'"));
   }
 
-  private DataStreamSink<?> addSink(ProviderContext provider, DataStream<RowData> input, boolean hasUpdates) {
+  private DataStreamSink<?> addSink(
+      ProviderContext provider, DataStream<RowData> input, boolean hasUpdates) {
     // These ids do not depend on the plan, so the sink's state survives a change of the query.
     String uid = "epochlog sink " + options.get(EpochlogTableFactory.JOB);
     int parallelism =

@@ -25,7 +25,10 @@ import org.slf4j.LoggerFactory;
  * @param mayHaveUpsertSource whether a scan may repeat a delete, or send one with only a key
  * @param mayHaveStateTtl whether a node may have a TTL of its own, as those of a stored plan do
  */
-record QueryNodes(Set<Transformation<?>> insertOnlySources, boolean mayHaveUpsertSource, boolean mayHaveStateTtl) {
+record QueryNodes(
+    Set<Transformation<?>> insertOnlySources,
+    boolean mayHaveUpsertSource,
+    boolean mayHaveStateTtl) {
   private static final Logger LOG = LoggerFactory.getLogger(QueryNodes.class);
 
   /** If the nodes are unreadable, no source counts as insert-only, and both flags are true. */

@@ -28,7 +28,13 @@ record QueryOperators(Transformation<?> last) {
 
   /** These hold no record beyond a barrier. */
   private static final List<String> SYNCHRONOUS_OPERATORS =
-      List.of("Calc", "Join", "ConstraintEnforcer", "StreamRecordTimestampInserter", "WatermarkAssigner", "MiniBatchAssigner");
+      List.of(
+          "Calc",
+          "Join",
+          "ConstraintEnforcer",
+          "StreamRecordTimestampInserter",
+          "WatermarkAssigner",
+          "MiniBatchAssigner");
 
   /** A Top-N may add a key's row at its new rank before it retracts the former one. */
   boolean hasRank() {
@@ -38,7 +44,8 @@ record QueryOperators(Transformation<?> last) {
   /** Returns whether each late retraction of a Top-N precedes the next barrier. */
   boolean completesRankMoves(boolean hasAlignedBarriers) {
     // A key that changes its partition is retracted by another subtask of the Top-N.
-    return hasAlignedBarriers && keepsCallsWhole(last, operator -> hasType(operator, RANK), hasAlignedBarriers);
+    return hasAlignedBarriers
+        && keepsCallsWhole(last, operator -> hasType(operator, RANK), hasAlignedBarriers);
   }
 
   /**
@@ -97,11 +104,13 @@ record QueryOperators(Transformation<?> last) {
   }
 
   /**
-   * Returns whether all records of {@code output} stem from producers, with no barrier
-   * among those of one call.
+   * Returns whether all records of {@code output} stem from producers, with no barrier among those
+   * of one call.
    */
   private static boolean keepsCallsWhole(
-      Transformation<?> output, Predicate<Transformation<?>> isProducer, boolean hasAlignedBarriers) {
+      Transformation<?> output,
+      Predicate<Transformation<?>> isProducer,
+      boolean hasAlignedBarriers) {
     if (isProducer.test(output)) {
       return true;
     }
