@@ -5,12 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.testing.ExpectedFailure;
-import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +18,6 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
-import org.apache.flink.core.memory.DataInputViewStreamWrapper;
-import org.apache.flink.runtime.checkpoint.Checkpoints;
-import org.apache.flink.runtime.checkpoint.OperatorState;
-import org.apache.flink.runtime.checkpoint.OperatorSubtaskState;
-import org.apache.flink.runtime.checkpoint.metadata.CheckpointMetadata;
-import org.apache.flink.runtime.state.OperatorBackendSerializationProxy;
-import org.apache.flink.runtime.state.OperatorStateHandle;
 import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -381,8 +369,9 @@ public class SqlRetractionIT {
           }
         };
 
-    readOperatorStates(current);
-    assertThatThrownBy(() -> readOperatorStates(release04))
+    String savepoint = configuration.getString("execution.state-recovery.path", "");
+    Savepoints.readOperatorStates(savepoint, current);
+    assertThatThrownBy(() -> Savepoints.readOperatorStates(savepoint, release04))
         .hasStackTraceContaining("NeedsEpochlog05OrLater");
   }
 
@@ -400,29 +389,6 @@ public class SqlRetractionIT {
     createEnvironmentForStoredPlan().executePlan(plan).await();
 
     assertThat(readCurrentRows()).containsExactlyInAnyOrder("[2, 20, 1]", "[1, 10, 2]");
-  }
-
-  /** Reads the serializers of the last savepoint's operator states, as each restore does. */
-  private void readOperatorStates(ClassLoader loader) throws IOException {
-    String savepoint = configuration.getString("execution.state-recovery.path", "");
-    CheckpointMetadata metadata;
-    try (DataInputStream input =
-        new DataInputStream(
-            Files.newInputStream(Path.of(URI.create(savepoint)).resolve("_metadata")))) {
-      metadata = Checkpoints.loadCheckpointMetadata(input, loader, savepoint);
-    }
-    for (OperatorState operator : metadata.getOperatorStates()) {
-      for (OperatorSubtaskState subtask : operator.getStates()) {
-        for (OperatorStateHandle handle : subtask.getManagedOperatorState()) {
-          if (!handle.getStateNameToPartitionOffsets().isEmpty()) {
-            try (InputStream input = handle.openInputStream()) {
-              new OperatorBackendSerializationProxy(loader)
-                  .read(new DataInputViewStreamWrapper(input));
-            }
-          }
-        }
-      }
-    }
   }
 
   /**
