@@ -8,7 +8,7 @@
 
 **Why the refusal stays.** A job has saved and deleted one key, Kafka has removed both records, and the added topic has an older record of key 2. If the deleted key was 2, the topic must be refused, and otherwise accepted. Kafka, the log and the table are equal in both cases. A barrier for one topic's splits would not change that.
 
-**Cost.** The command reads the saved range again, and may pause the job. If Kafka may have removed part of that range, or the added topic has over 4,000,000 records, the operator must confirm the topic even if the keys are disjoint.
+**Cost.** The command reads the saved range again, and may pause the job. If Kafka may have removed part of that range, the operator must confirm the topic even if the keys are disjoint.
 
 **Test.** `OrderBarrierTest.addsATopicOnlyIfItHasNoKeyFromTheSourceCheck`.
 

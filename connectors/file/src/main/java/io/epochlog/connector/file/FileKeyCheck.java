@@ -1,5 +1,8 @@
 package io.epochlog.connector.file;
 
+import io.epochlog.client.connector.SharedKeyFinder.GroupPair;
+import io.epochlog.client.connector.SharedKeyFinder;
+import java.util.Collection;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -31,30 +34,23 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 
-/**
- * Reads files, and finds a key that is in two of them. The keys' 128-bit digests are partitioned
- * into temporary files, so that the heap holds one partition at a time.
- */
+/** Reads files, and finds a key that is in two of them. */
 final class FileKeyCheck {
-  private static final int PARTITION_COUNT = 512;
-  private static final int ENTRY_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int POLL_ROW_COUNT = 4096;
   private static final long POLL_BYTES = 1 << 20;
 
   private final Source source;
   private final Schema schema;
   private final List<String> files;
-  private final Set<String> acceptedFiles;
-  private final List<OutputStream> partitions = new ArrayList<>();
+  private final SharedKeyFinder keys;
 
   private final SortedMap<Integer, String> errorsByFileIndex = new ConcurrentSkipListMap<>();
 
-  private FileKeyCheck(
-      Source source, Schema schema, List<String> files, Set<String> acceptedFiles) {
+  private FileKeyCheck(Source source, Schema schema, List<String> files, SharedKeyFinder keys) {
     this.source = source;
     this.schema = schema;
     this.files = files;
-    this.acceptedFiles = acceptedFiles;
+    this.keys = keys;
   }
 
   /**
@@ -69,19 +65,20 @@ final class FileKeyCheck {
     if (files.size() < 2) {
       return Optional.empty();
     }
-    Path directory = Files.createTempDirectory("epochlog-keys-");
-    try {
-      FileKeyCheck check = new FileKeyCheck(source, schema, files, acceptedFiles);
-      List<Path> paths =
-          IntStream.range(0, PARTITION_COUNT)
-              .mapToObj(index -> directory.resolve(Integer.toString(index)))
-              .toList();
-      check.writePartitions(paths);
-      for (Path path : paths) {
-        Optional<String> conflict = check.findConflict(path);
-        if (conflict.isPresent()) {
-          return conflict;
-        }
+    try (SharedKeyFinder keys = new SharedKeyFinder(schema)) {
+      FileKeyCheck check = new FileKeyCheck(source, schema, files, keys);
+      IntStream.range(0, files.size()).parallel().forEach(check::addKeys);
+      Collection<GroupPair> conflicts =
+          keys.findKeys(
+                  (lower, higher) ->
+                      !acceptedFiles.containsAll(List.of(files.get(lower), files.get(higher))),
+                  1)
+              .values();
+      if (!conflicts.isEmpty()) {
+        GroupPair pair = conflicts.iterator().next();
+        return Optional.of(
+            "files %s and %s have rows of the same key; put all rows of a key in one file"
+                .formatted(files.get(pair.lowerIndex()), files.get(pair.higherIndex())));
       }
       // A job resumes a corrected file without any command.
       return check.errorsByFileIndex.values().stream()
@@ -90,66 +87,23 @@ final class FileKeyCheck {
               error ->
                   "the keys of all files must be compared first, but one cannot be read to its end: "
                       + error);
-    } finally {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
-  }
-
-  private void writePartitions(List<Path> paths) throws IOException {
-    try (Closer closer = Closer.create()) {
-      for (Path path : paths) {
-        partitions.add(closer.register(new BufferedOutputStream(Files.newOutputStream(path))));
-      }
-      IntStream.range(0, files.size()).parallel().forEach(this::writeDigests);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
-  private void writeDigests(int fileIndex) {
-    KeyHasher hasher = new KeyHasher(schema);
+  private void addKeys(int fileIndex) {
     RowBatch rows = new RowBatch(schema);
-    ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES);
     Split split = new Split(files.get(fileIndex), new VnodeRange(0, 1), ByteString.EMPTY);
     try (SourceReader reader = source.createReader(List.of(split))) {
       while (reader.getUnfinishedSplitCount() > 0 && reader.getErrors().isEmpty()) {
         rows.clear();
         reader.pollRows(rows, POLL_ROW_COUNT, POLL_BYTES);
         for (int row = 0; row < rows.getRowCount(); row++) {
-          long hash = hasher.computeHash(rows, row);
-          entry
-              .clear()
-              .putLong(hash)
-              .putLong(hasher.computeSecondHash(rows, row))
-              .putInt(fileIndex);
-          partitions.get(Math.floorMod(hash, PARTITION_COUNT)).write(entry.array());
+          keys.addKey(rows, row, fileIndex);
         }
       }
       reader.getErrors().forEach(error -> errorsByFileIndex.put(fileIndex, error.message()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
-  }
-
-  private Optional<String> findConflict(Path path) throws IOException {
-    Map<UUID, Integer> fileIndexesByDigest = new HashMap<>();
-    try (DataInputStream input =
-        new DataInputStream(new BufferedInputStream(Files.newInputStream(path)))) {
-      for (long count = Files.size(path) / ENTRY_BYTES; count > 0; count--) {
-        UUID digest = new UUID(input.readLong(), input.readLong());
-        int fileIndex = input.readInt();
-        Integer otherIndex = fileIndexesByDigest.putIfAbsent(digest, fileIndex);
-        if (otherIndex != null
-            && otherIndex != fileIndex
-            && !acceptedFiles.containsAll(List.of(files.get(otherIndex), files.get(fileIndex)))) {
-          return Optional.of(
-              "files %s and %s have rows of the same key; put all rows of a key in one file"
-                  .formatted(
-                      files.get(Math.min(otherIndex, fileIndex)),
-                      files.get(Math.max(otherIndex, fileIndex))));
-        }
-      }
-    }
-    return Optional.empty();
   }
 }

@@ -55,6 +55,11 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     }
   }
 
+  boolean comparesKeysAtBarrier() {
+    return topics.size() > 1
+        && new TopicGuard(topics.getFirst(), requirements, schema).needsKeyOrder();
+  }
+
   /**
    * The barrier of a partition increase covers all topics, but the increase orders only its own.
    */
@@ -68,7 +73,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     if (updates.size() < 2
         || updates.stream().noneMatch(TopicUpdate::gainsPartitions)
         || updates.stream().noneMatch(TopicUpdate::recordsSavedOffsets)
-        || !new TopicGuard(topics.getFirst(), requirements, schema).needsKeyOrder()
+        || !comparesKeysAtBarrier()
         || topics.getFirst().acceptedOrderPartitionCount() == partitionCount) {
       return;
     }

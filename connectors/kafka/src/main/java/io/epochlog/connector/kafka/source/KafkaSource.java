@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.CheckpointReadingSource;
@@ -36,6 +37,8 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
   private final List<TopicSource> topics;
   private final InputCheck inputCheck;
   private final TopicKeys topicKeys;
+  private volatile CheckpointReader checkpointReader = CompletableFuture::new;
+  private volatile Duration prefixInterval = OrderedPrefixTracker.DEFAULT_INTERVAL;
 
   KafkaSource(ConnectorOptions options, Schema schema, Set<InputRequirement> requirements) {
     TopicSet parsed = TopicSet.parse(options);
@@ -82,6 +85,7 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
 
   @Override
   public void setCheckpointReader(CheckpointReader checkpoints) {
+    checkpointReader = checkpoints;
     for (TopicSource topic : topics) {
       topic.setCheckpointReader(
           () ->
@@ -172,7 +176,30 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
           topic.createReaders(
               topicSet.selectSplits(splits, name), id -> topicSet.formatSplitId(name, id)));
     }
+    Optional<String> prefixSplitId = findPrefixSplitId();
+    for (PartitionReader partition : partitions) {
+      if (prefixSplitId.equals(Optional.of(partition.getSplitId()))) {
+        partition.setPrefixTracker(
+            new OrderedPrefixTracker(
+                topicSet, inputCheck.topics(), checkpointReader, prefixInterval));
+      }
+    }
     return new KafkaSourceReader(partitions);
+  }
+
+  @VisibleForTesting
+  void setPrefixInterval(Duration interval) {
+    prefixInterval = interval;
+  }
+
+  /** Returns the split that stores the {@link OrderedPrefix}, if an update may need that. */
+  private Optional<String> findPrefixSplitId() {
+    return inputCheck.comparesKeysAtBarrier()
+        ? inputCheck.topics().stream()
+            .filter(topic -> !topic.state().isBounded())
+            .findFirst()
+            .map(topic -> topicSet.formatSplitId(topic.topic(), "0"))
+        : Optional.empty();
   }
 
   @Override

@@ -128,14 +128,7 @@ public final class KafkaSourceFactory implements SourceFactory {
                       .getPartitionCount();
     }
     if (hasBarrier) {
-      merged =
-          topics.resolveOptions(
-              merged,
-              (topic, options) ->
-                  storedTopics.names().contains(topic)
-                      ? UpdateResolver.storeUncomparedEnds(
-                          topics.selectState(current, topic), options)
-                      : options);
+      merged = storeBarrierOffsets(current, merged);
     }
     List<String> splitIds = new ArrayList<>();
     updates.forEach(
@@ -233,6 +226,36 @@ public final class KafkaSourceFactory implements SourceFactory {
             name -> otherNames.contains(name) && otherNames.indexOf(name) != names.indexOf(name))
         .findFirst()
         .map(name -> "topic %s (its topics: %s)".formatted(name, String.join(", ", otherNames)));
+  }
+
+  /** Records the range of saved records whose order a new barrier could hide. */
+  private static ConnectorOptions storeBarrierOffsets(SourceState current, ConnectorOptions updated)
+      throws IOException {
+    TopicSet topics = TopicSet.parse(updated);
+    List<String> storedNames = TopicSet.parse(current.options()).names();
+    List<KafkaOptions> storedTopics =
+        storedNames.stream()
+            .map(name -> KafkaOptions.parse(topics.selectOptions(updated, name)))
+            .toList();
+    // A topic that has got an end keeps an earlier prefix, and a later topic has the newest.
+    Optional<OrderedPrefix> prefix =
+        storedNames.reversed().stream()
+            .flatMap(name -> topics.selectSplits(current.splits(), name).stream())
+            .map(split -> new PartitionHistory(split.offset()).getOrderedPrefix())
+            .filter(stored -> stored != null && stored.isValidFor(storedTopics))
+            .findFirst();
+    return topics.resolveOptions(
+        updated,
+        (topic, options) -> {
+          int index = storedNames.indexOf(topic);
+          return index < 0
+              ? options
+              : UpdateResolver.storeUncomparedEnds(topics.selectState(current, topic), options)
+                  .withOption(
+                      TopicState.ORDERED_OFFSETS,
+                      TopicState.formatNumbers(
+                          prefix.map(found -> found.offsetsByTopic().get(index)).orElse(List.of())));
+        });
   }
 
   private static SourceUpdate addTopic(ConnectorOptions options) throws IOException {

@@ -42,6 +42,7 @@ public final class PartitionHistory {
   private long endOffsetSum;
   private @Nullable PlacementClaim claim;
   private List<OpenTransaction> openTransactions = new ArrayList<>();
+  private @Nullable OrderedPrefix orderedPrefix;
   private ByteString remainder;
 
   /** Reads the prefix of a split's offset, if it has one. */
@@ -75,6 +76,7 @@ public final class PartitionHistory {
       if (!input.isAtEnd()) {
         fields.getSnapshotVersions().readVersions(input);
       }
+      orderedPrefix = input.isAtEnd() ? null : OrderedPrefix.readPrefix(input);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -89,7 +91,7 @@ public final class PartitionHistory {
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
     SnapshotVersions versions = fields.getSnapshotVersions();
-    boolean hasExtension = !openTransactions.isEmpty() || !versions.isEmpty();
+    boolean hasExtension = !openTransactions.isEmpty() || !versions.isEmpty() || orderedPrefix != null;
     boolean hasSuffix = isBehind || claim != null || hasExtension;
     if (fields.isEmpty() && !hasSuffix) {
       return offset;
@@ -124,6 +126,9 @@ public final class PartitionHistory {
           output.writeSInt64NoTag(open.nextEpochOffset());
         }
         versions.writeVersions(output);
+      }
+      if (orderedPrefix != null) {
+        orderedPrefix.writePrefix(output);
       }
       output.flush();
     } catch (IOException e) {
@@ -182,6 +187,15 @@ public final class PartitionHistory {
 
   void setEndOffsetSum(long sum) {
     endOffsetSum = sum;
+  }
+
+  /** One partition stores the prefix of all of the job's topics. */
+  @Nullable OrderedPrefix getOrderedPrefix() {
+    return orderedPrefix;
+  }
+
+  void setOrderedPrefix(OrderedPrefix proven) {
+    orderedPrefix = proven;
   }
 
   private static void skipIntegers(CodedInputStream input, int count) throws IOException {

@@ -75,6 +75,7 @@ final class PartitionReader {
   private @Nullable ByteString encodedOffset;
 
   private @Nullable SplitError decoderError;
+  private @Nullable OrderedPrefixTracker prefixTracker;
   private @Nullable ChunkQueue queue;
 
   private int recordIndex;
@@ -137,6 +138,11 @@ final class PartitionReader {
     return splitId;
   }
 
+  /** Makes this partition store the job's {@link OrderedPrefix}. */
+  void setPrefixTracker(OrderedPrefixTracker tracker) {
+    prefixTracker = tracker;
+  }
+
   ByteString getOffset() {
     updateOpenTransactions();
     if (placement != null
@@ -191,6 +197,9 @@ final class PartitionReader {
       long maxInputBytes,
       Runnable inputListener) {
     blocked = false;
+    if (prefixTracker != null) {
+      prefixTracker.pollPrefix().ifPresent(this::storeOrderedPrefix);
+    }
     if (letters.removePublishedOffsets()) {
       encodedOffset = null;
     }
@@ -238,6 +247,11 @@ final class PartitionReader {
       fetcher.closeQueue(queue);
       queue = null;
     }
+  }
+
+  private void storeOrderedPrefix(OrderedPrefix proven) {
+    history.setOrderedPrefix(proven);
+    encodedOffset = null;
   }
 
   /** The queue is ahead, and has verified each transaction that it no longer lists. */

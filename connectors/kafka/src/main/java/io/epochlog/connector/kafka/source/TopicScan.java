@@ -73,15 +73,15 @@ public final class TopicScan {
     Arrays.fill(remainingBytes, maxBytes / starts.size());
   }
 
-  /** Visits all committed records from {@code starts} to {@code ends}. */
-  public static void scanRecords(
+  /** Visits all committed records from {@code starts} to {@code ends}, and returns the positions reached. */
+  public static List<PartitionPosition> scanRecords(
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {
-    scanRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
+    return scanRecords(options, IsolationLevel.READ_COMMITTED, starts, ends, visitor);
   }
 
   /** Visits the records that {@code isolationLevel} shows. */
-  public static void scanRecords(
+  public static List<PartitionPosition> scanRecords(
       KafkaOptions options,
       IsolationLevel isolationLevel,
       List<PartitionPosition> starts,
@@ -93,6 +93,7 @@ public final class TopicScan {
             new TopicGuard(options), new ArrayList<>(starts), ends, visitor, Long.MAX_VALUE);
     scan.fetcher.setIsolationLevel(isolationLevel);
     throwFailure(scan.readWithinPool(Long.MAX_VALUE));
+    return scan.positions;
   }
 
   /**

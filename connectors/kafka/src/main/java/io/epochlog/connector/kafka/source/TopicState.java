@@ -33,6 +33,7 @@ import java.util.stream.Stream;
  * @param uncomparedEndOffsets the offsets at the last update that ended the source's check of key
  *     order or added an order barrier, or empty. Sinks may not compare later rows with earlier
  *     ones.
+ * @param orderedOffsets the {@link OrderedPrefix} at the last update with an order barrier, or empty
  * @param placementGeneration rises to discard the placement claims in the offsets
  */
 public record TopicState(
@@ -46,6 +47,7 @@ public record TopicState(
     List<Long> largeColumns,
     Map<Integer, Long> minVersions,
     List<Long> uncomparedEndOffsets,
+    List<Long> orderedOffsets,
     int placementGeneration,
     TopicBaseline baseline,
     SkippedRecords skippedRecords) {
@@ -58,6 +60,7 @@ public record TopicState(
   static final String LARGE_COLUMNS = "stage.large_columns";
   static final String MIN_VERSIONS = "stage.min_versions";
   static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
+  static final String ORDERED_OFFSETS = "stage.ordered_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
 
   /** The keys that {@code job update} carries over from the stored options. */
@@ -72,6 +75,7 @@ public record TopicState(
                   LARGE_COLUMNS,
                   MIN_VERSIONS,
                   UNCOMPARED_END_OFFSETS,
+ORDERED_OFFSETS,
                   PLACEMENT_GENERATION,
                   KafkaOptions.KEY_ORDER_CHECK,
                   SkippedRecords.KEY,
@@ -91,6 +95,7 @@ public record TopicState(
         parseResolvedNumbers(options, LARGE_COLUMNS),
         parseMinVersions(options),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
+parseResolvedNumbers(options, ORDERED_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
         SkippedRecords.parse(options));

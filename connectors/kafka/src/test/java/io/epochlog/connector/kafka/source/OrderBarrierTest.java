@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import java.time.Duration;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
@@ -256,6 +257,97 @@ class OrderBarrierTest {
         }
         job.createSource().checkUpdatedInput(previous);
       }
+    }
+  }
+
+  /** Key 2 is saved after the prefix, and {@code unreadId} is unread in the other topic. */
+  @ParameterizedTest
+  @CsvSource({"1, ''", "7, ''", "2, the number of such keys is 1"})
+  void comparesOnlyTheSavedRecordsThatMayFollowAnUnreadOne(long unreadId, String expectedError)
+      throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
+      setup.setOption("topic", topic.getName(), other.getName());
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        sendRow(1, 1, 1);
+        job.runUntilOrderedPrefix(List.of(List.of(0L, 1L), List.of(0L)));
+        topic.deleteRecords(1, 1);
+        other.sendValues(0, List.of(formatRow(unreadId, 2)));
+        sendRow(1, 2, 3);
+        job.resumeSplit(1).pollRows(1);
+        topic.addPartitions(3);
+
+        assertUpdateResult(job, setup.setOption("partitions", "3"), expectedError);
+      }
+    }
+  }
+
+  /** The record of the added topic is older than the prefix. */
+  @Test
+  void ignoresAnOrderedPrefixFromBeforeAnAddedTopic() throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 1);
+        KafkaTopic added = new KafkaTopic(cluster, 1)) {
+      added.sendValues(0, List.of(formatRow(1, 1)));
+      setup.setOption("topic", topic.getName(), other.getName());
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        sendRow(1, 1, 2);
+        job.runUntilOrderedPrefix(List.of(List.of(0L, 1L), List.of(0L)));
+        job.updateJob(setup.setOption("topic", topic.getName(), other.getName(), added.getName()));
+        topic.addPartitions(3);
+
+        assertUpdateResult(job, setup.setOption("partitions", "3"), "the number of such keys is 1");
+      }
+    }
+  }
+
+  @Test
+  void comparesTheKeysOfACompactedTopicThatHasAllSavedRecords() throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
+ other.setConfigs(Map.of("cleanup.policy", "compact"));
+      setup.setOption("topic", topic.getName(), other.getName()).setOption("tombstones", "delete");
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        other.sendRecords(List.of(other.createRecord(0, "1", formatRow(1, 1))));
+        job.resumeJob().pollRows(1);
+        job.close();
+        topic.addPartitions(3);
+        sendRow(2, 2, 1);
+
+        assertUpdateResult(job, setup.setOption("partitions", "3"), "");
+      }
+    }
+  }
+
+  @Test
+  void refusesABarrierAfterCompactionHasRemovedASavedRecord() throws Exception {
+    try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
+      setup.setOption("topic", topic.getName(), other.getName()).setOption("tombstones", "delete");
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        other.sendRecords(
+            List.of(
+                other.createRecord(0, "9", formatRow(9, 1)),
+                other.createRecord(0, "1", formatRow(1, 1)),
+                other.createRecord(0, "1", null)));
+        job.resumeJob().pollRows(3);
+        job.close();
+        other.enableCompaction(Duration.ZERO);
+        other.startSegment("8", formatRow(8, 1));
+        other.waitForRemoval(1);
+        topic.addPartitions(3);
+        sendRow(2, 2, 1);
+
+        assertUpdateResult(job, setup.setOption("partitions", "3"), "Kafka may have removed");
+      }
+    }
+  }
+
+  private static void assertUpdateResult(SourceJob job, SourceSetup updated, String expectedError)
+      throws IOException {
+    ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
+    assertThat(job.updateJob(updated).orderBarrier()).isTrue();
+    if (expectedError.isEmpty()) {
+      job.createSource().checkUpdatedInput(previous);
+    } else {
+      assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
+          .hasMessageContaining(expectedError);
     }
   }
 

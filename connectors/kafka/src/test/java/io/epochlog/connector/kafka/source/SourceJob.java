@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import java.time.Duration;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -38,6 +39,7 @@ final class SourceJob implements AutoCloseable {
   private ConnectorOptions stored;
   private @Nullable SourceDriver driver;
   private int requiredProposalCount;
+  private Duration prefixInterval = OrderedPrefixTracker.DEFAULT_INTERVAL;
   private volatile List<Split> checkpoint = List.of();
 
   SourceJob(ConnectorOptions resolved, InputRequirement... requirements) throws IOException {
@@ -55,6 +57,7 @@ final class SourceJob implements AutoCloseable {
   KafkaSource createSource() {
     KafkaSource source = new KafkaSource(stored, SCHEMA, requirements);
     source.setCheckpointReader(() -> CompletableFuture.completedFuture(checkpoint));
+    source.setPrefixInterval(prefixInterval);
     return source;
   }
 
@@ -89,6 +92,24 @@ final class SourceJob implements AutoCloseable {
         });
     driver = started;
     return started;
+  }
+
+  /** Resumes the job until it has proven that {@code offsetsByTopic} precede all unread records. */
+  void runUntilOrderedPrefix(List<List<Long>> offsetsByTopic) {
+    prefixInterval = Duration.ZERO;
+    // A worker's first checkpoint has every split.
+    close();
+    checkpoint = createSplits(offsets);
+    SourceDriver resumed = resumeJob();
+    resumed.pollUntil(
+        "the ordered prefix " + offsetsByTopic,
+        Integer.MAX_VALUE,
+        () ->
+            resumed.getReader().getOffsets().values().stream()
+                .map(offset -> new PartitionHistory(offset).getOrderedPrefix())
+                .anyMatch(prefix -> prefix != null && prefix.offsetsByTopic().equals(offsetsByTopic)));
+    close();
+    prefixInterval = OrderedPrefixTracker.DEFAULT_INTERVAL;
   }
 
   /** Makes the first proposals of {@code count} partitions enter one checkpoint. */

@@ -1,5 +1,11 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
+import java.util.UUID;
+import java.util.Set;
+import java.util.Objects;
+import io.epochlog.client.connector.SharedKeyFinder;
+import com.google.common.collect.HashBiMap;
+import com.google.common.collect.BiMap;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
@@ -34,6 +40,11 @@ public final class OvertakenKeys {
       return !next.state().uncomparedEndOffsets().equals(previous.state().uncomparedEndOffsets());
     }
 
+    /** Ordered offsets follow every accepted loss. */
+    private boolean mayHaveLostRecords() {
+      return next.state().baseline().getLossCount() > 0 && next.state().orderedOffsets().isEmpty();
+    }
+
     private OrderedScope getScope(int partition) {
       return new OrderedScope(next.topic(), gainsPartitions() ? 0 : partition);
     }
@@ -45,138 +56,124 @@ public final class OvertakenKeys {
    */
   private record OrderedScope(String topic, int partition) {}
 
+  /** The records of a scope on one side of the barrier. */
+  private record Group(OrderedScope scope, boolean isSaved) {
+    boolean conflictsWith(Group other) {
+      return isSaved != other.isSaved && !scope.equals(other.scope);
+    }
+  }
+
+  /** Bounds the heap. */
+  private static final int MAX_PRINTED_KEY_COUNT = 1_000_000;
+
   private final List<TopicUpdate> topics;
   private final Schema schema;
-  private final KeyHasher hasher;
-  private final Map<OrderedScope, long[]> unreadHashesByScope = new HashMap<>();
+  private final BiMap<Group, Integer> indexesByGroup = HashBiMap.create();
 
   public OvertakenKeys(List<TopicUpdate> topics, Schema schema) {
     this.topics = topics;
     this.schema = schema;
-    hasher = new KeyHasher(schema);
   }
 
   /** Returns why the barrier may hide an order, and passes each such key to {@code keyPrinter}. */
   public Optional<String> findConflict(Consumer<String> keyPrinter) throws IOException {
-    if (!hashUnreadKeys()) {
-      return Optional.of(
-          "over %d records are unread, too many to compare their keys"
-              .formatted(SharedKeys.MAX_RECORD_COUNT));
-    }
-    List<TopicUpdate> compared = topics.stream().filter(this::mayShareKeys).toList();
-    for (TopicUpdate topic : compared) {
-      if (SharedKeys.mayLackKeys(topic.next(), listSavedStarts(topic))) {
-        return Optional.of(
-            "Kafka may have removed saved records of topic %s, so their keys cannot be compared"
-                .formatted(topic.next().topic()));
+    try (SharedKeyFinder keys = new SharedKeyFinder(schema)) {
+      for (TopicUpdate topic : topics) {
+        addUnreadKeys(topic, keys);
       }
+      List<TopicUpdate> compared = topics.stream().filter(this::mayShareKeys).toList();
+      for (TopicUpdate topic : compared) {
+        if (topic.mayHaveLostRecords()
+            || !getSavedRange(topic)
+                .addKeys(keys, partition -> getIndex(topic, partition, /* isSaved= */ true))) {
+          return Optional.of(
+              "Kafka may have removed saved records of topic %s, so their keys cannot be compared"
+                  .formatted(topic.next().topic()));
+        }
+      }
+      Set<UUID> digests =
+          keys.findKeys(
+                  (lower, higher) -> getGroup(lower).conflictsWith(getGroup(higher)),
+                  MAX_PRINTED_KEY_COUNT)
+              .keySet();
+      int keyCount = digests.size();
+      for (TopicUpdate topic : compared) {
+        getSavedRange(topic).printKeys(keys, digests, keyPrinter);
+      }
+      return keyCount == 0
+          ? Optional.empty()
+          : Optional.of(
+              "the number of such keys is %s%d"
+                  .formatted(keyCount == MAX_PRINTED_KEY_COUNT ? "at least " : "", keyCount));
     }
-    int keyCount = countSharedKeys(compared, keyPrinter);
-    return keyCount == 0
-        ? Optional.empty()
-        : Optional.of("the number of such keys is %d".formatted(keyCount));
   }
 
-  /** Returns false if there are too many unread records. */
-  private boolean hashUnreadKeys() throws IOException {
-    long recordCount = 0;
-    for (TopicUpdate topic : topics) {
-      KafkaOptions options = topic.next();
-      List<Long> ends =
-          TopicAdmin.runQuery(
-              options,
-              admin ->
-                  admin.hasTopic(options.topic())
-                      ? admin.fetchHighWatermarks(admin.fetchPartitionCount())
-                      : List.<Long>of());
-      List<Long> starts = padOffsets(options.state().uncomparedEndOffsets(), ends.size());
-      long unreadCount = TopicScan.countOffsets(TopicScan.createPositions(starts), ends);
-      recordCount += unreadCount;
-      if (recordCount > SharedKeys.MAX_RECORD_COUNT) {
-        return false;
-      }
-      if (unreadCount > 0) {
-        hashKeys(topic, starts, ends);
-      }
+  private void addUnreadKeys(TopicUpdate topic, SharedKeyFinder keys) throws IOException {
+    KafkaOptions options = topic.next();
+    List<Long> ends =
+        TopicAdmin.runQuery(
+            options,
+            admin ->
+                admin.hasTopic(options.topic())
+                    ? admin.fetchHighWatermarks(admin.fetchPartitionCount())
+                    : List.<Long>of());
+    List<Long> starts =
+        IntStream.range(0, ends.size())
+            .mapToObj(
+                partition -> TopicState.getOrZero(options.state().uncomparedEndOffsets(), partition))
+            .toList();
+    if (TopicScan.countOffsets(TopicScan.createPositions(starts), ends) > 0) {
+      new RowScanner(options, schema)
+          .addKeys(starts, ends, keys, partition -> getIndex(topic, partition, /* isSaved= */ false));
     }
-    return true;
   }
 
-  private void hashKeys(TopicUpdate topic, List<Long> starts, List<Long> ends) throws IOException {
-    Map<OrderedScope, LongStream.Builder> builders = new HashMap<>();
-    new RowScanner(topic.next(), schema)
-        .scanAllRows(
-            starts,
-            ends,
-            (record, rows, row) -> {
-              builders
-                  .computeIfAbsent(topic.getScope(record.getPartition()), _ -> LongStream.builder())
-                  .add(hasher.computeHash(rows, row));
-              return true;
-            });
-    builders.forEach(
-        (scope, hashes) ->
-            unreadHashesByScope.put(scope, hashes.build().sorted().distinct().toArray()));
+  private int getIndex(TopicUpdate topic, int partition, boolean isSaved) {
+    return indexesByGroup.computeIfAbsent(
+        new Group(topic.getScope(partition), isSaved), _ -> indexesByGroup.size());
   }
 
+  private Group getGroup(int index) {
+    return Objects.requireNonNull(indexesByGroup.inverse().get(index));
+  }
+
+  /** Called while only unread records have a group. */
   private boolean mayShareKeys(TopicUpdate topic) {
     boolean hasTopicInKey = topic.next().format().hasKeyColumnFrom(schema, "$topic");
-    List<OrderedScope> unreadScopes = new ArrayList<>(unreadHashesByScope.keySet());
-    unreadScopes.removeIf(scope -> hasTopicInKey && !scope.topic().equals(topic.next().topic()));
-    List<Long> starts = listSavedStarts(topic);
-    List<Long> ends = topic.next().state().uncomparedEndOffsets();
-    return IntStream.range(0, ends.size())
-        .filter(partition -> !starts.get(partition).equals(ends.get(partition)))
+    List<OrderedScope> unreadScopes =
+        indexesByGroup.keySet().stream()
+            .map(Group::scope)
+            .filter(scope -> !hasTopicInKey || scope.topic().equals(topic.next().topic()))
+            .toList();
+    SavedRange range = getSavedRange(topic);
+    return IntStream.range(0, range.ends().size())
+        .filter(partition -> !range.starts().get(partition).equals(range.ends().get(partition)))
         .mapToObj(topic::getScope)
         .anyMatch(saved -> unreadScopes.stream().anyMatch(unread -> !unread.equals(saved)));
   }
 
-  private int countSharedKeys(List<TopicUpdate> compared, Consumer<String> keyPrinter)
-      throws IOException {
-    // A hash occurs once for each scope that has it.
-    long[] hashes =
-        unreadHashesByScope.values().stream().flatMapToLong(Arrays::stream).sorted().toArray();
-    BitSet sharedIndexes = new BitSet();
-    for (TopicUpdate topic : compared) {
-      new RowScanner(topic.next(), schema)
-          .scanAllRows(
-              listSavedStarts(topic),
-              topic.next().state().uncomparedEndOffsets(),
-              (record, rows, row) -> {
-                int index = Arrays.binarySearch(hashes, hasher.computeHash(rows, row));
-                if (index >= 0
-                    && !sharedIndexes.get(index)
-                    && isUnreadOutside(topic.getScope(record.getPartition()), hashes, index)) {
-                  sharedIndexes.set(index);
-                  keyPrinter.accept(MisplacedKeys.formatKey(rows, row));
-                }
-                return true;
-              });
-    }
-    return sharedIndexes.cardinality();
-  }
-
-  private boolean isUnreadOutside(OrderedScope scope, long[] hashes, int index) {
-    long[] ownHashes = unreadHashesByScope.get(scope);
-    return ownHashes == null
-        || Arrays.binarySearch(ownHashes, hashes[index]) < 0
-        || (index > 0 && hashes[index - 1] == hashes[index])
-        || (index + 1 < hashes.length && hashes[index + 1] == hashes[index]);
-  }
-
-  /** The update that recorded the previous offsets has checked the records before them. */
-  private static List<Long> listSavedStarts(TopicUpdate topic) {
+  /**
+   * Returns the saved records that may be newer than an unread one. The update that recorded the
+   * previous offsets has checked the records before them, unless a loss has reused those offsets.
+   */
+  private SavedRange getSavedRange(TopicUpdate topic) {
     TopicState previous = topic.previous().state();
-    return padOffsets(
-        previous.uncomparedEndOffsets().isEmpty()
-            ? previous.startOffsets()
-            : previous.uncomparedEndOffsets(),
-        topic.next().state().uncomparedEndOffsets().size());
-  }
-
-  private static List<Long> padOffsets(List<Long> offsets, int partitionCount) {
-    return IntStream.range(0, partitionCount)
-        .mapToObj(partition -> TopicState.getOrZero(offsets, partition))
-        .toList();
+    TopicState next = topic.next().state();
+    List<Long> checkedEnds =
+        next.baseline().getLossCount() > 0 && !next.orderedOffsets().isEmpty()
+            ? List.of()
+            : previous.uncomparedEndOffsets().isEmpty()
+                ? previous.startOffsets()
+                : previous.uncomparedEndOffsets();
+    List<Long> ends = next.uncomparedEndOffsets();
+    List<Long> starts =
+        IntStream.range(0, ends.size())
+            .mapToObj(
+                partition ->
+                    Math.max(
+                        TopicState.getOrZero(checkedEnds, partition),
+                        TopicState.getOrZero(next.orderedOffsets(), partition)))
+            .toList();
+    return new SavedRange(topic.next(), schema, starts, ends);
   }
 }

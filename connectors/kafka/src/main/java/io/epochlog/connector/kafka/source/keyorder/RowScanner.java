@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
+import java.util.function.IntUnaryOperator;
+import io.epochlog.client.connector.SharedKeyFinder;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.FieldHistory;
 import io.epochlog.connector.kafka.format.SourceRecord;
@@ -32,6 +34,7 @@ final class RowScanner {
   private final RowBatch rows;
   private final BitSet largeColumns = new BitSet();
   private boolean hasOmittedRecord;
+  private boolean hasPassedGap;
 
   RowScanner(KafkaOptions options, Schema schema) {
     this.options = options;
@@ -56,11 +59,32 @@ final class RowScanner {
 
   /** Like {@link #scanRows}, without a limit of bytes or time. */
   void scanAllRows(List<Long> starts, List<Long> ends, RowVisitor visitor) throws IOException {
-    TopicScan.scanRecords(
-        options,
-        TopicScan.createPositions(starts),
+    hasPassedGap |=
+        TopicScan.scanRecords(
+                options,
+                TopicScan.createPositions(starts),
+                ends,
+                (partition, chunk, index) -> visitRecord(partition, chunk, index, visitor))
+            .stream()
+            .anyMatch(position -> position.missingCount() > 0);
+  }
+
+  /** Adds the key of each row in the ranges to the group of its partition. */
+  void addKeys(
+      List<Long> starts, List<Long> ends, SharedKeyFinder keys, IntUnaryOperator groupSelector)
+      throws IOException {
+    scanAllRows(
+        starts,
         ends,
-        (partition, chunk, index) -> visitRecord(partition, chunk, index, visitor));
+        (record, batch, row) -> {
+          keys.addKey(batch, row, groupSelector.applyAsInt(record.getPartition()));
+          return true;
+        });
+  }
+
+  /** Returns whether {@link #scanAllRows} has passed offsets that compaction has removed. */
+  boolean hasPassedGap() {
+    return hasPassedGap;
   }
 
   /** Returns the indexes of the columns in which a change event had a large value. */

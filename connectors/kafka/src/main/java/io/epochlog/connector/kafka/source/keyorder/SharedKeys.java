@@ -1,5 +1,8 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
+import java.util.UUID;
+import java.util.Set;
+import io.epochlog.client.connector.SharedKeyFinder;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
@@ -19,9 +22,6 @@ import java.util.stream.LongStream;
  * which a sink may have no position, or before an order barrier, across which a key may move.
  */
 public final class SharedKeys {
-  /** Bounds the heap, at one hash for each row. */
-  static final long MAX_RECORD_COUNT = 4_000_000;
-
   private SharedKeys() {}
 
   /** Returns why a record of {@code added} may be older than its key's row from {@code checked}. */
@@ -39,48 +39,23 @@ public final class SharedKeys {
     }
     List<Long> starts = added.state().startOffsets();
     List<Long> ends = TopicAdmin.runQuery(added, admin -> admin.fetchHighWatermarks(starts.size()));
-    long recordCount = TopicScan.countOffsets(TopicScan.createPositions(starts), ends);
-    if (recordCount == 0) {
+    if (TopicScan.countOffsets(TopicScan.createPositions(starts), ends) == 0) {
       return Optional.empty();
     }
-    if (recordCount > MAX_RECORD_COUNT) {
-      return Optional.of(
-          "it has over %d records, too many to compare their keys".formatted(MAX_RECORD_COUNT));
+    SavedRange saved = new SavedRange(checked, schema, firstOffsets, savedEnds);
+    try (SharedKeyFinder keys = new SharedKeyFinder(schema)) {
+      if (checked.state().baseline().getLossCount() > 0 || !saved.addKeys(keys, _ -> 0)) {
+        return Optional.of("Kafka may have removed saved records, so their keys cannot be compared");
+      }
+      new RowScanner(added, schema).addKeys(starts, ends, keys, _ -> 1);
+      Set<UUID> digests = keys.findKeys((_, _) -> true, 1).keySet();
+      if (digests.isEmpty()) {
+        return Optional.empty();
+      }
+      StringBuilder conflict = new StringBuilder("both topics have the key ");
+      saved.printKeys(keys, digests, conflict::append);
+      return Optional.of(conflict.toString());
     }
-    if (mayLackKeys(checked, firstOffsets)) {
-      return Optional.of("Kafka may have removed saved records, so their keys cannot be compared");
-    }
-
-    KeyHasher hasher = new KeyHasher(schema);
-    long[] sortedHashes = hashKeys(added, schema, starts, ends);
-    List<String> sharedKeys = new ArrayList<>();
-    new RowScanner(checked, schema)
-        .scanAllRows(
-            firstOffsets,
-            savedEnds,
-            (_, rows, row) -> {
-              if (Arrays.binarySearch(sortedHashes, hasher.computeHash(rows, row)) >= 0) {
-                sharedKeys.add(MisplacedKeys.formatKey(rows, row));
-              }
-              return sharedKeys.isEmpty();
-            });
-    return sharedKeys.stream().findFirst().map(key -> "both topics have the key " + key);
-  }
-
-  /** Returns the sorted hashes of the keys in the ranges. */
-  static long[] hashKeys(KafkaOptions topic, Schema schema, List<Long> starts, List<Long> ends)
-      throws IOException {
-    KeyHasher hasher = new KeyHasher(schema);
-    LongStream.Builder hashes = LongStream.builder();
-    new RowScanner(topic, schema)
-        .scanAllRows(
-            starts,
-            ends,
-            (_, rows, row) -> {
-              hashes.add(hasher.computeHash(rows, row));
-              return true;
-            });
-    return hashes.build().sorted().toArray();
   }
 
   private static List<Long> getUncomparedEnds(TopicState state) {
@@ -95,15 +70,4 @@ public final class SharedKeys {
         .toList();
   }
 
-  /** Compaction removes a key only after its tombstone. */
-  static boolean mayLackKeys(KafkaOptions topic, List<Long> firstOffsets) throws IOException {
-    return topic.state().baseline().getLossCount() > 0
-        || TopicAdmin.runQuery(
-            topic,
-            admin ->
-                !admin.hasTopic(topic.topic())
-                    || !admin.skipDeletedOffsets(firstOffsets).equals(firstOffsets)
-                    || (topic.tombstones() != KafkaOptions.Tombstones.ERROR
-                        && admin.fetchCleanupConfig().compacted()));
-  }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
+import io.epochlog.core.row.KeyHasher;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
@@ -20,6 +21,9 @@ import java.util.stream.LongStream;
  * one has not. Thread-safe.
  */
 public final class TopicKeys {
+  /** Bounds the heap, at one hash for each row. */
+  private static final long MAX_RECORD_COUNT = 4_000_000;
+
   /** The sorted key hashes of one scan. */
   private record Scan(String topic, long[] hashes) {}
 
@@ -51,7 +55,7 @@ public final class TopicKeys {
   private Optional<String> scanTopic(KafkaOptions topic) throws IOException {
     String name = topic.topic();
     List<Long> scanned = scannedEndsByTopic.getOrDefault(name, topic.state().startOffsets());
-    if (!scannedEndsByTopic.containsKey(name) && SharedKeys.mayLackKeys(topic, scanned)) {
+    if (!scannedEndsByTopic.containsKey(name) && mayLackKeys(topic, scanned)) {
       return Optional.of("Kafka may have removed saved records of topic " + name);
     }
     List<Long> ends =
@@ -61,13 +65,13 @@ public final class TopicKeys {
             .mapToObj(partition -> TopicState.getOrZero(scanned, partition))
             .toList();
     recordCount += TopicScan.countOffsets(TopicScan.createPositions(starts), ends);
-    if (recordCount > SharedKeys.MAX_RECORD_COUNT) {
+    if (recordCount > MAX_RECORD_COUNT) {
       return Optional.of(
           "the topics have over %d records, too many to compare their keys"
-              .formatted(SharedKeys.MAX_RECORD_COUNT));
+              .formatted(MAX_RECORD_COUNT));
     }
 
-    long[] hashes = SharedKeys.hashKeys(topic, schema, starts, ends);
+    long[] hashes = hashKeys(topic, starts, ends);
     scannedEndsByTopic.put(name, ends);
     scans.add(new Scan(name, hashes));
     return scans.stream()
@@ -78,5 +82,33 @@ public final class TopicKeys {
                     .anyMatch(hash -> Arrays.binarySearch(other.hashes(), hash) >= 0))
         .findFirst()
         .map(other -> "topics %s and %s have a common key".formatted(other.topic(), name));
+  }
+
+  /** Returns the sorted hashes of the keys in the ranges. */
+  private long[] hashKeys(KafkaOptions topic, List<Long> starts, List<Long> ends)
+      throws IOException {
+    KeyHasher hasher = new KeyHasher(schema);
+    LongStream.Builder hashes = LongStream.builder();
+    new RowScanner(topic, schema)
+        .scanAllRows(
+            starts,
+            ends,
+            (_, rows, row) -> {
+              hashes.add(hasher.computeHash(rows, row));
+              return true;
+            });
+    return hashes.build().sorted().toArray();
+  }
+
+  /** Compaction removes a key only after its tombstone. */
+  private static boolean mayLackKeys(KafkaOptions topic, List<Long> firstOffsets) throws IOException {
+    return topic.state().baseline().getLossCount() > 0
+        || TopicAdmin.runQuery(
+            topic,
+            admin ->
+                !admin.hasTopic(topic.topic())
+                    || !admin.skipDeletedOffsets(firstOffsets).equals(firstOffsets)
+                    || (topic.tombstones() != KafkaOptions.Tombstones.ERROR
+                        && admin.fetchCleanupConfig().compacted()));
   }
 }
