@@ -8,7 +8,11 @@ An edit between the first and the last KiB of the saved lines was recorded as a 
 
 **Cost.** A CRC of each byte read; not measured. A correction, or a move to a worker whose copy has another time, reads the saved lines once more. File offsets have format version 3, which earlier releases refuse. A file that an earlier release began keeps only the old checksum.
 
-**A restored modification time.** An edit of the middle that sets the time back is still missed. 61219049 also saved the inode's change time, and was reverted: an independent model tester showed that a `chmod` then reopens a finished file, whose header no longer parses after a change of `delimiter`, and the job never finishes. A `touch` does that in 0.4.0 too, so `SplitReader.openAtOffset` must first keep a verified file finished. Expected failure: `GrowingFileTest.stopsAtAnEditThatRestoresTheModificationTime`.
+**A restored modification time.** 61219049 made the inode's change time part of the file's version, and was reverted. An independent model tester showed that a `chmod` then reopened a finished file, whose header no longer parsed after a change of `delimiter`, and that a repeated `chmod` stalled every read. A `touch` had caused the first in 0.4.0 too.
+
+Now a verified finished file stays finished without a parser, and the change time only requests a verification at three points: when a worker resumes the file, at its end, and in `job wait`. So a repeated `chmod` costs a reader at most two passes. The offset keeps the change time from before a verification's first byte, so an edit behind a verification that a recovery continues shows at the next point. An edit while the file is open shows only at its end, after its later rows are saved. `job update` ignores the change time, because one `chmod -R` would make every later update read all finished files. A full checksum at every end would have read each file twice.
+
+Cost: 8 bytes in each offset. Tests, of which all but the last failed before: `GrowingFileTest.stopsAtAnEditThatRestoresTheModificationTime`, `verifiesAnOpenFileWithANewChangeTimeAtItsEnd`, `keepsATouchedFileFinishedUnderLaterOptions`, `FileUpdateTest.reportsAnEditInTheMiddleOfAFinishedFileThatRestoresItsTime` and `GrowingFileTest.finishesAFileWhoseChangeTimeDiffersAtEveryPoll`.
 
 **A writer that has the file open.** The argument below overlooked that the kernel knows it: Linux refuses a read lease on a file that is open for writing. A last CSV record without a line break now stops its file until the writer closes it. That costs four system calls for such a file, and works only on a local file system, for the file's owner or with `CAP_LEASE`. A file that ends in a line break does not wait, since programs keep complete files open.
 

@@ -33,6 +33,7 @@ final class ChangeDetector {
   private final long submittedSizeBytes;
   private @Nullable FileVersion openedVersion;
   private long firstOpenedNanos;
+  private long openedChangeNanos;
   private @Nullable FileVersion checkedVersion;
 
   /** The last version that is known to hold the rows that were read. */
@@ -51,6 +52,7 @@ final class ChangeDetector {
 
   /** Records the version that is about to be opened, and returns its size. */
   long recordOpen() {
+    openedChangeNanos = FileVersion.readChangedNanos(file);
     FileVersion version = FileVersion.readVersion(file);
     if (!Objects.equals(version, openedVersion)) {
       openedVersion = version;
@@ -61,6 +63,11 @@ final class ChangeDetector {
 
   boolean hasChangedSinceOpen() {
     return !Objects.equals(FileVersion.readVersion(file), openedVersion);
+  }
+
+  /** Like {@link #hasChangedSinceOpen}, but also true for a correction that restores the time. */
+  boolean mayHaveChangedSinceOpen() {
+    return hasChangedSinceOpen() || FileVersion.readChangedNanos(file) != openedChangeNanos;
   }
 
   /** Returns whether the file is unchanged since the previous call, and so not half rewritten. */

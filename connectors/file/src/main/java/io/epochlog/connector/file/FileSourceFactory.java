@@ -79,7 +79,8 @@ public final class FileSourceFactory implements SourceFactory {
     for (Split split : ended.splits()) {
       Path file = options.baseDirectory().resolve(split.id());
       FileOffset offset = FileOffset.decode(split.offset()).withInferredSize(options.encoding());
-      if (FileIdentity.isReplaced(file, options, offset)) {
+      if (FileIdentity.isReplaced(
+          file, options, offset.hasOtherChangeTime(file) ? offset.requireVerification() : offset)) {
         return Optional.of(FileIdentity.describeReplacement(file));
       }
       ChangeDetector changes = new ChangeDetector(file, options, null);

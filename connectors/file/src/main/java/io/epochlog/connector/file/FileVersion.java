@@ -21,6 +21,20 @@ record FileVersion(@Nullable Object fileKey, long sizeBytes, FileTime modifiedAt
     }
   }
 
+  /**
+   * Returns the inode's change time, or 0 if it is unknown. No program can set it back. It is no
+   * part of a version, because chmod, chown and a new link change it too.
+   */
+  static long readChangedNanos(Path file) {
+    try {
+      return file.getFileSystem().supportedFileAttributeViews().contains("unix")
+          ? ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS)
+          : 0;
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   long getModifiedNanos() {
     return modifiedAt.to(TimeUnit.NANOSECONDS);
   }

@@ -15,7 +15,7 @@ import java.util.Map;
  * {@link FileOffset} in a split's offset, so that they continue after a recovery.
  */
 final class ScanCheckpoints {
-  private static final int ENTRY_BYTES = Long.BYTES + ConventionScan.STATE_BYTES;
+  static final int ENTRY_BYTES = Long.BYTES + ConventionScan.STATE_BYTES;
 
   private final FileOptions options;
   private final Schema schema;
@@ -71,13 +71,13 @@ final class ScanCheckpoints {
 
   /** Returns {@code offset} with the scans. */
   ByteString encodeOffset(FileOffset offset) {
-    ByteString encoded = offset.encode();
+    ByteString encoded = ByteString.EMPTY;
     for (Map.Entry<Long, ByteString> entry : statesByKey.entrySet()) {
       ByteString key =
           ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(0, entry.getKey()));
       encoded = encoded.concat(key).concat(entry.getValue());
     }
-    return encoded;
+    return offset.encode(encoded);
   }
 
   private long computeVerificationKey(FileOffset offset, FileVersion version) {

@@ -65,6 +65,7 @@ final class SplitReader {
   /** Whether {@link #error} ends when the file's writer closes it. */
   private boolean awaitsClose;
 
+  private boolean wasOpened;
   private long scanCauseLineNumber;
   private @Nullable OpenFile input;
   private @Nullable SplitError error;
@@ -114,7 +115,7 @@ final class SplitReader {
     if (!changes.checkStable()) {
       return false;
     }
-    if (changes.hasChangedSinceOpen()) {
+    if (offset.isUnverified() ? changes.mayHaveChangedSinceOpen() : changes.hasChangedSinceOpen()) {
       error = null;
       return true;
     }
@@ -135,6 +136,8 @@ final class SplitReader {
         OpenFile records = prepareInput();
         if (records != null) {
           outcome = readRecords(records, output, rowCountLimit, valueBytesLimit);
+        } else if (offset.finished() && !isVerifying) {
+          outcome = Outcome.FINISHED;
         }
       }
     } catch (ReaderMemory.ExhaustedException e) {
@@ -155,8 +158,9 @@ final class SplitReader {
       scan = null;
       conventionFlags = offset.conventions();
       checkpoints.clearScans();
-      encodedOffset =
-          encodedOffset.substring(0, Math.min(encodedOffset.size(), FileOffset.ENCODED_BYTES));
+      if (encodedOffset.size() > FileOffset.ENCODED_BYTES) {
+        setOffset(offset);
+      }
     }
     if (outcome != Outcome.MORE_AVAILABLE) {
       closeFile();
@@ -221,7 +225,7 @@ final class SplitReader {
     }
   }
 
-  /** Returns the file at the offset, or null while its saved input is being verified. */
+  /** Returns the file at the offset, or null while its saved input is being verified, and if that has shown that it is still finished. */
   private @Nullable OpenFile prepareInput() throws IOException {
     if (input == null) {
       openAtOffset();
@@ -233,7 +237,10 @@ final class SplitReader {
         checkpoints.clearScans();
         setOffset(offset.withModifiedNanos(version.getModifiedNanos()));
         closeFile();
-        openAtOffset();
+        // A finished file need not fit the job's present options.
+        if (!offset.finished() || version.sizeBytes() != offset.fileSizeBytes()) {
+          openAtOffset();
+        }
       } else {
         checkpoints.recordVerification(offset, version, lines.getPosition());
         setOffset(offset);
@@ -245,6 +252,12 @@ final class SplitReader {
   /** Opens the file at the offset or, if it has been modified, starts its verification. */
   private void openAtOffset() throws IOException {
     long sizeBytes = changes.recordOpen();
+    // The change time counts only here and at the end, so a repeated chmod costs at most two passes.
+    if (!wasOpened && offset.hasOtherChangeTime(file)) {
+      setOffset(offset.requireVerification());
+    }
+    wasOpened = true;
+    long changedNanos = FileVersion.readChangedNanos(file);
     conventions = new FileConventions(conventionFlags);
     input = new OpenFile(file, options, schema, conventions, memory);
     LineReader lines = input.getLines();
@@ -259,13 +272,19 @@ final class SplitReader {
       if (verified == null) {
         throw new NoSuchFileException(file.toString());
       }
-      input.getLines().seekPosition(checkpoints.getVerifiedPosition(offset, verified));
+      Position start = checkpoints.getVerifiedPosition(offset, verified);
+      input.getLines().seekPosition(start);
+      if (start.byteCount() == 0) {
+        setOffset(offset.requireVerification().withChangedNanos(changedNanos));
+      }
       isVerifying = true;
       return;
     }
+    boolean startsInput = offset.position().byteCount() == 0 || offset.changedNanos() == 0;
     setOffset(
         offset
             .withFileSize(sizeBytes)
+            .withChangedNanos(startsInput ? changedNanos : offset.changedNanos())
             .withModifiedNanos(version == null ? 0 : version.getModifiedNanos()));
   }
 
@@ -336,7 +355,11 @@ final class SplitReader {
               offset.fileSizeBytes(),
               false,
               savedFlags,
-              offset.modifiedNanos()));
+              offset.modifiedNanos(),
+              offset.changedNanos()));
+      if (finished && offset.hasOtherChangeTime(file)) {
+        setOffset(offset.requireVerification());
+      }
     }
   }
 

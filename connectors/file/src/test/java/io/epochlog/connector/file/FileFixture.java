@@ -65,6 +65,17 @@ final class FileFixture {
     return this;
   }
 
+  /** Gives a file {@code text} and a new change time, and restores its modification time. */
+  void rewriteFile(String name, String text) throws IOException {
+    Path file = directory.resolve(name);
+    FileTime modifiedAt = Files.getLastModifiedTime(file);
+    Object changedAt = Files.getAttribute(file, "unix:ctime");
+    // The file system's clock advances in ticks.
+    while (Files.getAttribute(file, "unix:ctime").equals(changedAt)) {
+      Files.setLastModifiedTime(Files.writeString(file, text), modifiedAt);
+    }
+  }
+
   /** Resolves the options as the submission of a job does. */
   FileFixture resolveOptions() throws IOException {
     options = ConnectorRegistry.load().getSourceFactory("file").resolveOptions(options);

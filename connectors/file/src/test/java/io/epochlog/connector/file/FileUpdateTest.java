@@ -198,6 +198,17 @@ final class FileUpdateTest {
   }
 
   @Test
+  void reportsAnEditInTheMiddleOfAFinishedFileThatRestoresItsTime() throws IOException {
+    String text = TEXT + "3,c\n".repeat(1000) + "4,d\n" + "3,c\n".repeat(1000);
+    SourceState state = createState(files.writeFile("a.csv", text).resolveOptions().readAll(), true);
+
+    files.rewriteFile("a.csv", text);
+    assertThat(factory.findChangedInput(state)).isEmpty();
+    files.rewriteFile("a.csv", text.replace("4,d", "5,d"));
+    assertThat(factory.findChangedInput(state)).get().asString().contains("other content");
+  }
+
+  @Test
   void reportsAndAcceptsTheGrowthOfAFinishedFile() throws IOException {
     SourceState state = createState(files.readAll(), true);
     files.writeFile("a.csv", TEXT + "3,c\n");

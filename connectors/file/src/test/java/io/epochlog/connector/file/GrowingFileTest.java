@@ -197,24 +197,61 @@ final class GrowingFileTest {
 
   @Test
   void stopsAtAnEditThatRestoresTheModificationTime() throws IOException {
-    Path file = directory.resolve("a.csv");
     Outcome saved = files.writeFile("a.csv", LONG_TEXT).readRows(Map.of(), 3000);
-    FileTime modifiedAt = Files.getLastModifiedTime(file);
-    Object changedAt = Files.getAttribute(file, "unix:ctime");
+    files.rewriteFile("a.csv", LONG_TEXT.replace("2,7", "2,8"));
 
-    // The file system's clock advances in ticks.
-    while (Files.getAttribute(file, "unix:ctime").equals(changedAt)) {
-      Files.setLastModifiedTime(
-          Files.writeString(file, LONG_TEXT.replace("2,7", "2,8")), modifiedAt);
+    try (SourceReader reader = files.createReader(saved.offsets())) {
+      Outcome stopped = files.pollRows(reader, 9000);
+      assertThat(stopped.rows()).isEmpty();
+      assertThat(stopped.getErrorMessage()).contains("was changed after");
+      assertThat(files.readRows(stopped.offsets(), 9000).errors()).isEqualTo(stopped.errors());
+
+      files.rewriteFile("a.csv", LONG_TEXT);
+      await().pollInSameThread().forever().until(() -> files.pollOnce(reader) == 1000);
+      assertThat(files.pollRows(reader, 9000).errors()).isEmpty();
     }
+  }
 
-    Outcome stopped = files.readRows(saved.offsets(), 9000);
-    ExpectedFailure.assertFailsWith(
-        "read 1001 more rows",
-        () ->
-            assertThat(stopped.rows())
-                .withFailMessage("read %d more rows", stopped.rows().size())
-                .isEmpty());
+  @ParameterizedTest
+  @CsvSource({"7, 0", "8, 1"})
+  void verifiesAnOpenFileWithANewChangeTimeAtItsEnd(int amount, int expectedErrorCount)
+      throws IOException {
+    try (SourceReader reader = files.writeFile("a.csv", LONG_TEXT).createReader(Map.of())) {
+      files.pollRows(reader, 3000);
+      files.rewriteFile("a.csv", LONG_TEXT.replace("2,7", "2," + amount));
+
+      assertThat(files.pollRows(reader, 9000).errors()).hasSize(expectedErrorCount);
+      assertThat(reader.getUnfinishedSplitCount()).isEqualTo(expectedErrorCount);
+    }
+  }
+
+  /** A script may run chmod on the directory after each upload. */
+  @Test
+  void finishesAFileWhoseChangeTimeDiffersAtEveryPoll() throws IOException {
+    Outcome saved = files.writeFile("a.csv", LONG_TEXT).readRows(Map.of(), 1);
+    int rowCount = 1;
+
+    try (SourceReader reader = files.createReader(saved.offsets())) {
+      while (reader.getUnfinishedSplitCount() > 0) {
+        files.rewriteFile("a.csv", LONG_TEXT);
+        rowCount += files.pollOnce(reader);
+        assertThat(reader.getErrors()).isEmpty();
+      }
+    }
+    assertThat(rowCount).isEqualTo(4001);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delimiter, ;", "format, jsonl", "skip_lines, 2"})
+  void keepsATouchedFileFinishedUnderLaterOptions(String key, String value) throws IOException {
+    Outcome ended = files.writeFile("a.csv", LONG_TEXT).readAll();
+    Files.setLastModifiedTime(directory.resolve("a.csv"), FileTime.fromMillis(1000));
+
+    Outcome verified = files.setOption(key, value).readRows(ended.offsets(), 9);
+
+    assertThat(verified.errors()).isEmpty();
+    assertThat(verified.rows()).isEmpty();
+    assertThat(FileOffset.decode(verified.offsets().get("a.csv")).finished()).isTrue();
   }
 
   @Test

@@ -44,7 +44,7 @@ class ScanCheckpointsTest {
     assertThat(rows.getRowCount()).isOne();
     assertThat(rows.getColumn(0).getObject(0)).hasToString("2026-03-01");
     assertThat(rows.getColumn(1).getObject(0)).isEqualTo(1500.0);
-    assertThat(offset.size()).isEqualTo(FileOffset.ENCODED_BYTES);
+    assertThat(offset.size()).isEqualTo(FileOffset.ENCODED_BYTES + Long.BYTES);
   }
 
   @Test
@@ -84,7 +84,7 @@ class ScanCheckpointsTest {
     assertThat(runSteps(1).isEmpty()).isTrue();
     assertThat(runSteps(1).isEmpty()).isTrue();
     assertThat(runSteps(1).getRowCount()).isOne();
-    assertThat(offset.size()).isEqualTo(FileOffset.ENCODED_BYTES);
+    assertThat(offset.size()).isEqualTo(FileOffset.ENCODED_BYTES + Long.BYTES);
   }
 
   @ParameterizedTest
