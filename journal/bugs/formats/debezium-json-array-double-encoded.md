@@ -9,3 +9,5 @@
 **Cost.** Not measured.
 
 **Test.** `ConnectRecordTest.unquotesTheElementsOfAJsonArray` and `unquotesTheElementsOfAJsonArrayInAvro`.
+
+**Long numbers and names.** An independent model tester showed that JSON beyond Jackson's default limits counted as no JSON, and stayed a string. The check now has the limits of a `json` column, and rejects deeper text. Test: `unquotesAJsonElementWithALongNumberAndALongName`.

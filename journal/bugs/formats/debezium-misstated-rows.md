@@ -18,4 +18,14 @@ One load had left 190 extra rows in each copy. Removing Kafka Connect's offset a
 
 **Test.** `ConnectRecordTest.rejectsAStreamedEventThatLacksAFieldOfTheSnapshot`, `MissingRecordsTest.snapshotColumnsSurviveARestartWithPendingDeadLetters`, `LateKeyMoveTest.partitionWithoutASnapshotRowKnowsTheColumnsOfTheSnapshot`. The rest is the expected failure `rejectsAnEventThatMisstatesItsRow`.
 
-The sample was later replaced; see `debezium-absent-fields.md`. The other cases became assumptions, tested by `appliesAnEventThatEqualsThatOfACorrectChange`.
+The sample was later replaced; see `debezium-absent-fields.md`.
+
+**A second look,** with the original script on Debezium 3.7.1: the array and the generated column stop their partitions, and the other three tables still differ silently.
+
+| Case | A correct input with the same events | A stop would hit |
+|---|---|---|
+| Null becomes the default | A row that has the default | Every nullable column with a default |
+| A delete names the key 0 | The delete of row 0 with its whole old row | That delete, also in MySQL and after each repeat of an event |
+| A deferrable key shifts | One row that moves twice, if the rows are equal apart from the key | Unequal rows could be told apart, but only with every key that a transaction has moved in the split's offset, which is unbounded |
+
+The settings and the source's catalog would decide each, but a job has no connection to Kafka Connect or to that database.

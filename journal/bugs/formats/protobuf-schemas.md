@@ -13,3 +13,5 @@ A nested message index that counts a map's entry type selected the next message.
 **Cost.** A library of 2.9 MB.
 
 **Test.** `ProtobufFormatTest`.
+
+An independent model tester later showed that the default `"\u00e9"` became `u00e9`, because Wire knows no Unicode escapes, and that a byte order mark or adjacent literals made a schema unparsable. `ProtoText` rewrites those before Wire parses the text. Tests: `ProtobufFormatTest.readsTheStringLiteralsOfADefault` and `readsASchemaWithAByteOrderMark`.

@@ -1,5 +1,13 @@
 package io.epochlog.connector.kafka.format;
 
+import io.epochlog.connector.text.FieldTarget;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.row.RowBuilder;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Map;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.ColumnVector;
@@ -24,13 +32,27 @@ final class EventVersions {
   /** Marks the delete of a primary key, which an insert with the same position follows. */
   private static final String NEW_KEY_HEADER = "__debezium.newkey";
 
+  /** The first element of {@code source.sequence} is the position of the last commit. */
+  private static final Pattern SEQUENCE_PATTERN = Pattern.compile("\\[\"(\\d{1,18})\",.*");
+
+  private static final Schema SEQUENCE_SCHEMA =
+      new Schema(List.of(new Column("sequence", ColumnType.STRING)), List.of());
+
   private record VersionColumn(int index, boolean isLsn) {}
 
   private final List<VersionColumn> columns;
+  private final RowBatch sequence = new RowBatch(SEQUENCE_SCHEMA);
+  private final Supplier<PayloadDecoder> sequences;
   private final boolean allowsOtherKey;
   private final boolean appliesOverlappingDeletes;
 
   EventVersions(Schema schema, RecordFormat format) {
+    FieldTarget source = ChangeEventDecoder.selectFields(Map.of("sequence", new FieldTarget.Leaf(0)));
+    sequences =
+        Suppliers.memoize(
+            () ->
+                format.createValueDecoder(
+                    SEQUENCE_SCHEMA, ChangeEventDecoder.selectFields(Map.of("source", source))));
     allowsOtherKey = format.allowsOtherKey();
     appliesOverlappingDeletes = format.getDebezium().appliesOverlappingDeletes();
     columns =
@@ -56,6 +78,9 @@ final class EventVersions {
     SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
     for (VersionColumn column : columns) {
       ColumnVector values = output.getColumn(column.index());
+      if (column.isLsn() && operation.equals("r") && values.isNull(firstRow)) {
+        setLastCommitPosition(record, column.index(), values, firstRow);
+      }
       for (int row = firstRow; row < output.getRowCount() && !values.isNull(row); row++) {
         long version = values.getLong(row);
         // The insert may be in another partition, and the delete would win a tie of the job's key.
@@ -73,7 +98,29 @@ final class EventVersions {
         // equal versions in one partition, the later row wins.
         values.getLongVector(0)[row] =
             snapshot.resolveVersion(column.index(), version, operation.equals("r"));
+        if (column.isLsn() && output.getOperation(row) == Operation.DELETE) {
+          snapshot.recordDelete(column.index(), version, record.getOffset());
+        }
       }
+    }
+  }
+
+  /** An event of an incremental snapshot has no position, and follows all streamed commits. */
+  private void setLastCommitPosition(SourceRecord record, int column, ColumnVector values, int row) {
+    SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
+    if (!snapshot.adjustsVersions()) {
+      snapshot.recordMissingVersion(column);
+      return;
+    }
+    sequence.clear();
+    RowBuilder builder = sequence.beginRow();
+    int start = record.getValueStart();
+    sequences.get().decodePayload(builder, record.getData(), start, start + record.getValueLength());
+    builder.endRow(Operation.INSERT, 0);
+    Matcher matcher = SEQUENCE_PATTERN.matcher(sequence.getColumn(0).getString(0));
+    if (matcher.matches() && values.getDefinition().type().equals(ColumnType.INT64)) {
+      values.setNullFlags(row, new long[] {1}, 1);
+      values.getLongVector(0)[row] = Long.parseLong(matcher.group(1));
     }
   }
 

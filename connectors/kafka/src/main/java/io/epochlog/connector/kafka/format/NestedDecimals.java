@@ -1,5 +1,9 @@
 package io.epochlog.connector.kafka.format;
 
+import io.epochlog.connector.text.JsonText;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import io.epochlog.connector.text.InputException;
 import java.math.BigDecimal;
 import tools.jackson.core.JacksonException;
@@ -14,6 +18,19 @@ import tools.jackson.databind.json.JsonMapper;
  * strings of JSON as that JSON. Neither can be recognized without the envelope's schema.
  */
 final class NestedDecimals {
+  /** Has the limits of a json column. */
+  private static final JsonMapper TEXT_MAPPER =
+      new JsonMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(JsonText.MAX_NESTING_DEPTH)
+                      .maxNameLength(Integer.MAX_VALUE)
+                      .maxNumberLength(Integer.MAX_VALUE)
+                      .build())
+              .disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES)
+              .build());
+
   private final JsonParser input;
   private final JsonGenerator output;
 
@@ -54,8 +71,11 @@ final class NestedDecimals {
   }
 
   private static boolean isOneValue(String text) {
-    try (JsonParser parser = JsonMapper.shared().createParser(text)) {
+    try (JsonParser parser = TEXT_MAPPER.createParser(text)) {
       return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+    } catch (StreamConstraintsException _) {
+      throw InputException.createMismatch(
+          "JSON of at most %d levels".formatted(JsonText.MAX_NESTING_DEPTH));
     } catch (JacksonException _) {
       return false;
     }

@@ -99,6 +99,7 @@ public final class RecordDecoder {
       }
       metadata.setColumns(row, record);
       row.endRow(Operation.DELETE, vnodes);
+      record.getFieldHistory().getSnapshotVersions().recordTombstone(record.getOffset());
     } catch (InputException | InvalidValueException e) {
       throw new InputException("the tombstone's key: " + e.getMessage());
     }

@@ -9,13 +9,18 @@ import java.util.TreeMap;
 
 /**
  * The highest values that one partition's snapshot events have had in the columns of {@link
- * EventVersions}. It is part of the split's offset.
+ * EventVersions}, and the highest position of its deletes that no tombstone has followed. It is part
+ * of the split's offset.
  */
 public final class SnapshotVersions {
   private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
   private boolean hasLowerSavedVersion;
   private boolean adjustsVersions;
   private boolean mayShareKeys;
+  private long tombstoneOffset = -1;
+
+  /** The versions before the delete that a tombstone at {@link #tombstoneOffset} would follow. */
+  private Map<Integer, Long> versionsBeforeDelete = Map.of();
 
   /** Adds what {@link #writeVersions} has written. */
   public void readVersions(CodedInputStream input) throws IOException {
@@ -83,6 +88,37 @@ public final class SnapshotVersions {
       addSnapshotVersion(column, version);
     }
     return adjustsVersions ? raisedVersion : version;
+  }
+
+  /** Records a snapshot row that was saved without a version, because no sink had one. */
+  void recordMissingVersion(int column) {
+    // The flag is stored only with a version.
+    addSnapshotVersion(column, 0);
+    hasLowerSavedVersion = true;
+  }
+
+  /**
+   * Orders later changes after the delete at {@code offset}. An insert is logged before it waits for
+   * the transaction that deletes its key, so its position can be the lower one. If keys are shared,
+   * a raised delete would win against its key's insert in another partition.
+   */
+  void recordDelete(int column, long position, long offset) {
+    if (mayShareKeys) {
+      return;
+    }
+    if (tombstoneOffset != offset + 1) {
+      tombstoneOffset = offset + 1;
+      versionsBeforeDelete = Map.copyOf(versionsByColumn);
+    }
+    addSnapshotVersion(column, position);
+  }
+
+  /** A key's versions restart after its tombstone, so the preceding delete needs no raise. */
+  void recordTombstone(long offset) {
+    if (offset == tombstoneOffset) {
+      versionsByColumn.clear();
+      versionsByColumn.putAll(versionsBeforeDelete);
+    }
   }
 
   private long raiseVersion(int column, long version) {

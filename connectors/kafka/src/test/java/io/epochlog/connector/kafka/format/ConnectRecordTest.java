@@ -411,6 +411,74 @@ class ConnectRecordTest {
     assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
   }
 
+  /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */
+  @ParameterizedTest
+  @CsvSource({"true, -1, 50", "true, 1, 40", "true, 2, 50", "false, -1, 40"})
+  void raisesAnInsertAboveADeleteThatNoTombstoneFollows(
+      boolean hasVersions, long tombstoneOffset, long expectedVersion) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
+    fixture.setOffset(0).decodeText("{'id':1}", formatEvent("d", 50));
+    if (tombstoneOffset >= 0) {
+      fixture.setOffset(tombstoneOffset).decodeText("{'id':1}", null);
+    }
+
+    assertThat(fixture.setOffset(3).decodeText("{'id':1}", formatEvent("c", 40)))
+        .isEqualTo("INSERT 1|" + expectedVersion);
+    assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
+  }
+
+  @Test
+  void ordersAWaitingInsertAfterADeleteIfKeysCanBeInSeveralPartitions() {
+    DecoderFixture fixture = readSnapshotWithOtherKey(/* appliesDeletes= */ false);
+    assertThat(fixture.decodeText(null, formatEvent("d", 70))).isEqualTo("DELETE 1|70");
+
+    String result = fixture.decodeText(null, formatEvent("c", 60));
+
+    ExpectedFailure.assertFailsWith(
+        "INSERT 1|60", () -> assertThat(result).matches("INSERT 1\\|7\\d|rejected.*"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 50, 50", "false, null, 40"})
+  void givesAnIncrementalSnapshotThePositionOfTheLastCommit(
+      boolean hasVersions, String snapshotVersion, long laterVersion) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
+
+    assertThat(
+            fixture.decodeText(
+                null,
+                "{'op':'r','after':{'id':1},'source':{'lsn':null,'sequence':'[\\'50\\',null]'}}"))
+        .isEqualTo("INSERT 1|" + snapshotVersion);
+    assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
+    assertThat(fixture.decodeText(null, formatEvent("u", 40)))
+        .isEqualTo("UPDATE_AFTER 1|" + laterVersion);
+  }
+
+  /** The sink's version is lsn, by which the delete follows the snapshot. */
+  @Test
+  void appliesADeleteThatOverlapsTheSnapshotOnlyInItsTime() {
+    DecoderFixture fixture =
+        new DecoderFixture("id int64", "lsn int64 $event.source.lsn", "ts int64 $event.source.ts_ms")
+            .setOption("envelope", "debezium");
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
+    fixture.decodeText(null, "{'op':'r','after':{'id':1},'source':{'lsn':50,'ts_ms':9}}");
+
+    String result =
+        fixture.decodeText(null, "{'op':'d','before':{'id':1},'source':{'lsn':60,'ts_ms':8}}");
+
+    ExpectedFailure.assertFailsWith(
+        "debezium.overlapping_deletes", () -> assertThat(result).startsWith("DELETE"));
+  }
+
+  private static String formatEvent(String operation, long lsn) {
+    return "{'op':'%s','before':{'id':1},'after':{'id':1},'source':{'lsn':%d}}"
+        .formatted(operation, lsn);
+  }
+
   @Test
   void ordersTheDeleteOfAChangedPrimaryKeyBeforeItsInsert() {
     DecoderFixture fixture =
@@ -475,6 +543,22 @@ class ConnectRecordTest {
   }
 
   @Test
+  void unquotesAJsonElementWithALongNumberAndALongName() {
+    String event =
+        "{'schema':{'fields':[{'field':'after','fields':[{'field':'v','type':'array','items':{'type':'string','name':'io.debezium.data.Json'}}]}]},'payload':{'op':'c','after':{'id':1,'v':['%s']}}}";
+    DecoderFixture fixture = createEventFixture("v json");
+    String name = "n".repeat(60_000);
+    String number = "7".repeat(1500);
+
+    assertThat(fixture.decodeText(null, event.formatted(number)))
+        .isEqualTo("INSERT 1|[%s]", number);
+    assertThat(fixture.decodeText(null, event.formatted("{\\'" + name + "\\':1}")))
+        .isEqualTo("INSERT 1|[{\"%s\":1}]", name);
+    assertThat(fixture.decodeText(null, event.formatted("[".repeat(600) + "]".repeat(600))))
+        .startsWith("rejected");
+  }
+
+  @Test
   void unquotesTheElementsOfAJsonArrayInAvro() throws IOException {
     try (SchemaRegistryServer registry = new SchemaRegistryServer(null)) {
       String row =
@@ -520,15 +604,15 @@ class ConnectRecordTest {
       deferrable key @ {'op':'d','before':{'id':1,'v':[2]}} @ DELETE 1|null
       replica identity of another index @ {'op':'d','before':{'id':0,'v':[1]}} @ DELETE 0|null
       """)
-  void appliesAnEventThatEqualsThatOfACorrectChange(
-      String cause, String event, String expectedRow) {
+  void rejectsAnEventThatMisstatesItsRow(String cause, String event, String wrongRow) {
     DecoderFixture fixture = createEventFixture("v json");
     assertThat(fixture.decodeText(null, "{'op':'c','after':{'id':1,'v':[1]}}"))
         .isEqualTo("INSERT 1|[1]");
 
     String result = fixture.decodeText(null, event);
 
-    assertThat(result).as(cause).isEqualTo(expectedRow);
+    ExpectedFailure.assertFailsWith(
+        wrongRow, () -> assertThat(result).as(cause).startsWith("rejected"));
   }
 
   @Test

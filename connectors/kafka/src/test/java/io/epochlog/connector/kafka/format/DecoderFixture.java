@@ -34,11 +34,12 @@ final class DecoderFixture {
   private ConnectorOptions options = ConnectorOptions.create("kafka", Path.of("."));
   private final FieldHistory history = new FieldHistory();
   private String headerName = "trace";
+  private long offset = 812;
   private @Nullable RecordDecoder decoder;
   private byte @Nullable [] replacement;
 
   private record TestRecord(
-      byte[] data, int keyLength, int valueLength, FieldHistory history, String headerName)
+      byte[] data, int keyLength, int valueLength, FieldHistory history, String headerName, long offset)
       implements SourceRecord {
     @Override
     public FieldHistory getFieldHistory() {
@@ -82,7 +83,7 @@ final class DecoderFixture {
 
     @Override
     public long getOffset() {
-      return 812;
+      return offset;
     }
 
     @Override
@@ -138,6 +139,11 @@ final class DecoderFixture {
     return this;
   }
 
+  DecoderFixture setOffset(long recordOffset) {
+    offset = recordOffset;
+    return this;
+  }
+
   DecoderFixture setRegistry(String format, SchemaRegistryServer registry) {
     return setOption("format", format).setOption("schema_registry.url", registry.getUrl());
   }
@@ -166,7 +172,7 @@ final class DecoderFixture {
             key == null ? -1 : key.length,
             value == null ? -1 : value.length,
             history,
-            headerName);
+            headerName, offset);
     decoder = decoder == null ? new RecordDecoder(schema, createFormat()) : decoder;
     RowBatch rows = new RowBatch(schema);
     while (true) {

@@ -124,6 +124,39 @@ class ProtobufFormatTest {
         .isEqualTo("INSERT 1|Zürich|Zürich|01ff5c");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '~',
+      textBlock =
+          """
+      "caf\\u00e9" @ café
+      "\\U0001F600 é" @ 😀 é
+      "\\\\u00e9" @ \\u00e9
+      "a""b" @ ab
+      "a" 'b' /* default = "c" */ "\\x41" "1" @ abA1
+      """)
+  void readsTheStringLiteralsOfADefault(String literals, String expectedText) {
+    int id =
+        registry.registerSchema(
+            "events",
+            "PROTOBUF",
+            "// The field's default\nmessage Event { optional int64 id = 1; optional string v = 2 [default = %s]; }"
+                .formatted(literals));
+
+    assertThat(createFixture("v string").decodeRecord(null, encodeRecord(id, "000801")))
+        .isEqualTo("INSERT 1|" + expectedText);
+  }
+
+  @Test
+  void readsASchemaWithAByteOrderMark() {
+    int id =
+        registry.registerSchema(
+            "events", "PROTOBUF", "\uFEFFsyntax = \"proto3\"; message Event { int64 id = 1; }");
+
+    assertThat(createFixture().decodeRecord(null, encodeRecord(id, "000801"))).isEqualTo("INSERT 1");
+  }
+
   @Test
   void readsAMessageIndexThatCountsAMapEntryType() {
     int id =
