@@ -4,6 +4,10 @@
 
 **Cause.** Without a sink that needs key order, an increase leaves no barrier, so no epoch bounds the rows with former vnodes.
 
-**Open.** The epoch in which the job discovers the partitions would be no bound: a job with a lag saves records from before the increase after it, and the later sink gets them. A right answer needs the old partitions' end offsets at the increase, and the start offsets of every sink. Neither is stored. The refusal stays, because the bug that it prevents stored keys twice, and its override is exact here.
+**Rejected.** The epoch in which the job discovers the partitions is no bound: a job with a lag saves records from before the increase after it. A barrier at every increase could hide an overtaken tombstone from a later versioned sink.
 
-**Test.** The expected failure `KafkaTopicChangesIT.shardsATableWhoseRowsAllFollowAPartitionIncrease`.
+**Fix.** The update of `partitions` restarts the placement claims, which every job keeps, and records its epoch as the last that may not meet `KEY_ORDER`. If the claims still share a rule, that rule has placed every later row under the new count, so only a table with earlier rows is refused. A record from before the increase that is saved after the update empties the claims, and every filled table is refused, as is right for one that may have that record.
+
+**Cost.** One more stored option. An increase that an earlier release has declared stays refused.
+
+**Tests.** `KafkaTopicChangesIT.shardsATableWhoseRowsAllFollowAPartitionIncrease`, the former expected failure, and `SavedOffsetsTest.reportsMovedKeysAfterTheUpdateOfAnIncreaseOnlyIfALaterRecordIsMisplaced`.

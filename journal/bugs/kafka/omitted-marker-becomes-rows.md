@@ -28,3 +28,5 @@ The transaction coordinator describes only a producer's last transaction, so a j
 **Cost.** One more pass over the batch headers. A transaction of an ended leader epoch that spans responses is fetched twice. That is not measured.
 
 **Test.** `MarkerCheckTest`, `SavedOffsetsTest.savesATransactionWhoseMarkerIsNotFetchedWithTheOffset`.
+
+**One marker at a time.** An independent model tester needed over 25 updates after a few outages of 8 producers, because the status has one error, and that named one transaction. The error now names all that its partition knows, and a worker logs each split that stops at its input. Test: `MarkerCheckTest.namesEveryKnownTransactionWithoutAMarker`; the log line has none.

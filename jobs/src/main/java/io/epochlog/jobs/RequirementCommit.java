@@ -36,9 +36,11 @@ record RequirementCommit(
     }
     // The first check may scan the whole input. The later ones fit between two checkpoints.
     var _ = check.apply(job);
+    List<String> knownUnproven = List.copyOf(change.getUnprovenRequirementsList());
     for (int attempt = 1; ; attempt++) {
       change
           .clearUnprovenRequirements()
+.addAllUnprovenRequirements(knownUnproven)
           .clearSourceOptions()
           .mergeFrom(check.apply(jobReader.get()));
       try {

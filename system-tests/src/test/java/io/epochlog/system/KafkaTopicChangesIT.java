@@ -379,9 +379,7 @@ class KafkaTopicChangesIT {
               .tryCommand("sink", "add", "resharded", sinkFile.toString(), "--replace", "sums")
               .errors();
 
-      ExpectedFailure.assertFailsWith(
-          "may have changed their vnodes, as they do at a partition increase",
-          () -> assertThat(errors).contains("--rows-moved"));
+      assertThat(errors).contains("--rows-moved");
     }
   }
 

@@ -121,6 +121,14 @@ public interface SourceFactory {
   }
 
   /**
+   * Returns the ids that {@link SinkFactory#identifyTargets} of this type gives the inputs that a
+   * source with these options reads without an end. A sink that writes one would get its own rows.
+   */
+  default Set<String> identifyUnboundedInputs(ConnectorOptions options) {
+    return Set.of();
+  }
+
+  /**
    * Returns whether a key is in the split of the same index in all jobs with equal split counts, as
    * under a partitioner. Otherwise two jobs may send it to different shards of a shared table.
    */

@@ -1,5 +1,6 @@
 package io.epochlog.jobs.jobfile;
 
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.Source;
@@ -44,8 +45,9 @@ public final class JobUpdateParser {
    *
    * @param job the spec after the update
    * @param changes one line for each difference
+   * @param unprovenRequirements those that the saved rows may not meet
    */
-  public record ParsedUpdate(JobUpdate update, JobSpec job, List<String> changes) {}
+  public record ParsedUpdate(JobUpdate update, JobSpec job, List<String> changes, List<String> unprovenRequirements) {}
 
   private final ConnectorRegistry connectors;
   private final YamlValue root;
@@ -53,6 +55,7 @@ public final class JobUpdateParser {
   private final JobSpec.Builder job;
   private final JobUpdate.Builder update = JobUpdate.newBuilder();
   private final List<String> changes = new ArrayList<>();
+  private final List<String> unprovenRequirements = new ArrayList<>();
 
   private JobUpdateParser(ConnectorRegistry connectors, YamlValue root, StoredJob stored) {
     this.connectors = connectors;
@@ -95,7 +98,7 @@ public final class JobUpdateParser {
       compareSource(source, state, resolved);
       checkInput(source, resolved, compareSinks());
     }
-    return new ParsedUpdate(update.build(), job.build(), changes);
+    return new ParsedUpdate(update.build(), job.build(), changes, unprovenRequirements);
   }
 
   private void compareSettings() {
@@ -217,6 +220,9 @@ public final class JobUpdateParser {
       update.setSource(job.getSource());
     }
     update.setOrderBarrier(resolved.orderBarrier());
+    if (resolved.hasMovedKeys()) {
+      unprovenRequirements.add(InputRequirement.KEY_ORDER.name());
+    }
     if (resolved.dependsOnOffsets()) {
       state.splits().forEach(split -> update.addCheckedOffsets(split.offset()));
     }

@@ -1,5 +1,7 @@
 package io.epochlog.jobs.jobfile;
 
+import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.CoordinatedSink;
@@ -83,7 +85,29 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
         !job.hasSource()
             && sink.getInputRequirements().contains(InputRequirement.KEY_ORDER)
             && !(sink instanceof KeyOrderCheckingSink));
+    section.runConnector(() -> checkTargetIsNoInput(connectors, job, spec.build()));
     return new SinkEntry(entry, section, sink, spec.build());
+  }
+
+  /** A filter may end such a loop. */
+  private static void checkTargetIsNoInput(ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
+    ConnectorSpec source = job.getSource().getConnector();
+    if (!source.getType().equalsIgnoreCase(sink.getConnector().getType())
+        || sink.getConnector().getQuery().hasFilter()) {
+      return;
+    }
+    Set<String> inputs =
+        connectors
+            .getSourceFactory(source.getType())
+            .identifyUnboundedInputs(connectors.createOptions(source));
+    for (String target : SinkTargets.identifyTargets(connectors, job, sink)) {
+      if (inputs.contains(target)) {
+        throw new InvalidOptionException(
+            "type",
+            "the job's source reads %s, so each row would repeat forever; choose another target, or give the source an end"
+                .formatted(target));
+      }
+    }
   }
 
   /** Returns the sink with a new id. */

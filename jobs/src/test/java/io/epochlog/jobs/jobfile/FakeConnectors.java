@@ -17,7 +17,7 @@ import java.util.Set;
 /** The source type {@code list}, whose splits are an option, and the sink type {@code table}. */
 public final class FakeConnectors {
   public static final ConnectorRegistry REGISTRY =
-      new ConnectorRegistry(List.of(new ListSourceFactory()), List.of(new TableSinkFactory()));
+      new ConnectorRegistry(List.of(new ListSourceFactory("list"), new ListSourceFactory("table")), List.of(new TableSinkFactory()));
 
   private FakeConnectors() {}
 
@@ -26,10 +26,11 @@ public final class FakeConnectors {
     UPSERT
   }
 
-  private static final class ListSourceFactory implements SourceFactory {
+  /** As the type {@code table}, it reads the tables that its splits name. */
+  private record ListSourceFactory(String getType) implements SourceFactory {
     @Override
-    public String getType() {
-      return "list";
+    public Set<String> identifyUnboundedInputs(ConnectorOptions options) {
+      return Set.copyOf(options.getList("splits"));
     }
 
     @Override

@@ -249,6 +249,15 @@ class JobFileParserTest {
   }
 
   @Test
+  void rejectsASinkThatWritesTheJobsUnboundedInput() throws IOException {
+    String job = JOB.replace("type: list", "type: table");
+    assertThat(parseJob(job).getSinksCount()).isOne();
+
+    assertThatThrownBy(() -> parseJob(job.replace("[a, b]", "[a, card_events]")))
+        .hasMessageContaining("reads card_events, so each row would repeat forever");
+  }
+
+  @Test
   void rejectsDuplicateSinkNames() {
     assertThatThrownBy(() -> parseJob(JOB + "  - {name: warehouse, type: table}\n"))
         .hasMessageContaining("line 23: sinks[1].name: duplicate sink name");

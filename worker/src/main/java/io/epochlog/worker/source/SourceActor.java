@@ -1,5 +1,8 @@
 package io.epochlog.worker.source;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.assignment.JobSources;
@@ -208,6 +211,12 @@ final class SourceActor {
     appendPending = false;
     splits = poll.splits;
     singlePolls &= poll.outcome != PollOutcome.DRAINED;
+    if (!errors.equals(poll.errors)) {
+      // The job's status has only one error.
+      Sets.difference(new LinkedHashSet<>(poll.errors), Set.copyOf(errors)).stream()
+          .filter(SplitError::inputRejected)
+          .forEach(error -> LOG.warn("{}", error.message()));
+    }
     errors = poll.errors;
     unfinishedSplitCount = poll.unfinishedSplitCount;
     canReopenSplits = poll.canReopenSplits;

@@ -1,5 +1,12 @@
 package io.epochlog.connector.kafka.common;
 
+import io.epochlog.client.connector.Locations;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
+import com.google.common.base.Preconditions;
+import com.google.common.base.Splitter;
+import com.google.common.net.HostAndPort;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -190,5 +197,30 @@ public record ClientSettings(
       throw new IOException("cannot read properties_file " + file + ": " + e, e);
     }
     return Maps.fromProperties(loaded);
+  }
+
+  /** Returns the addresses in {@code bootstrap_servers}. */
+  public List<HostAndPort> parseServers() {
+    List<HostAndPort> addresses = new ArrayList<>();
+    for (String text : Splitter.on(',').trimResults().omitEmptyStrings().split(servers)) {
+      try {
+        addresses.add(HostAndPort.fromString(text.replaceFirst("^\\w+://", "")));
+        Preconditions.checkArgument(addresses.getLast().hasPort());
+      } catch (IllegalArgumentException _) {
+        throw new InvalidOptionException(SERVERS, "expected HOST:PORT, but got " + text);
+      }
+    }
+    return addresses;
+  }
+
+  /** Returns ids of {@code topic} that do not depend on the spelling of a server's name. */
+  public Set<String> identifyTopic(String topic) {
+    Set<String> ids = new HashSet<>();
+    for (HostAndPort server : parseServers()) {
+      for (String host : Locations.resolveHost(server.getHost())) {
+        ids.add("topic %s at %s:%d".formatted(topic, host, server.getPort()));
+      }
+    }
+    return ids;
   }
 }

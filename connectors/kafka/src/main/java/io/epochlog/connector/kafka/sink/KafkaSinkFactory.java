@@ -24,12 +24,6 @@ public final class KafkaSinkFactory implements SinkFactory {
   @Override
   public Set<String> identifyTargets(ConnectorOptions options, Schema schema) {
     KafkaSinkOptions parsed = KafkaSinkOptions.parseOptions(options, schema);
-    Set<String> targets = new HashSet<>();
-    for (HostAndPort server : KafkaSinkOptions.parseServers(parsed.client())) {
-      for (String host : Locations.resolveHost(server.getHost())) {
-        targets.add("topic %s at %s:%d".formatted(parsed.topic(), host, server.getPort()));
-      }
-    }
-    return targets;
+    return parsed.client().identifyTopic(parsed.topic());
   }
 }

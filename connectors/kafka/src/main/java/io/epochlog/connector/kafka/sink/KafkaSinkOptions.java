@@ -64,7 +64,7 @@ record KafkaSinkOptions(
     }
     ClientSettings client = ClientSettings.parseProducerSettings(options);
     client.rejectEmbeddedSecrets();
-    var _ = parseServers(client);
+    var _ = client.parseServers();
     return new KafkaSinkOptions(
         client,
         topic,
@@ -79,20 +79,6 @@ record KafkaSinkOptions(
 
   static String getProgressTopic(ConnectorOptions options, String topic) {
     return options.getString("progress_topic", topic + "-epochlog-progress");
-  }
-
-  static List<HostAndPort> parseServers(ClientSettings client) {
-    List<HostAndPort> servers = new ArrayList<>();
-    for (String text : Splitter.on(',').trimResults().omitEmptyStrings().split(client.servers())) {
-      try {
-        servers.add(HostAndPort.fromString(text.replaceFirst("^\\w+://", "")));
-        Preconditions.checkArgument(servers.getLast().hasPort());
-      } catch (IllegalArgumentException _) {
-        throw new InvalidOptionException(
-            "bootstrap_servers", "expected HOST:PORT, but got " + text);
-      }
-    }
-    return servers;
   }
 
   private static String checkTopicName(String key, String name) {

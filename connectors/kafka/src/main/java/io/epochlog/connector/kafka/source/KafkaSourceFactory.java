@@ -138,7 +138,8 @@ public final class KafkaSourceFactory implements SourceFactory {
         merged,
         splitIds,
         hasBarrier,
-        updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets));
+        updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets),
+updates.values().stream().anyMatch(SourceUpdate::hasMovedKeys));
   }
 
   /**
@@ -210,6 +211,16 @@ public final class KafkaSourceFactory implements SourceFactory {
                     formatOffsets(
                         TopicState.START_OFFSETS, overlaps, InputOverlap::getJobStartOffsets))
             : ends);
+  }
+
+  @Override
+  public Set<String> identifyUnboundedInputs(ConnectorOptions options) {
+    TopicSet topics = TopicSet.parse(options);
+    return topics.names().stream()
+        .map(name -> KafkaOptions.parse(topics.selectOptions(options, name)))
+        .filter(topic -> !topic.state().isBounded())
+        .flatMap(topic -> topic.client().identifyTopic(topic.topic()).stream())
+        .collect(Collectors.toSet());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.client.connector.InputRequirement;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -74,12 +76,26 @@ final class PartitionIncrease {
           "The job had not read topic {} to its end when it gained partitions, so the order of moved keys is unknown. A sink that needs key order stops at the first.",
           options.topic());
     }
+    // A worker of release 0.3.0 keeps no claims.
+    boolean restartsClaims =
+        !current.requirements().contains(InputRequirement.KEY_ORDER)
+            && options.canMoveKeys(current.schema())
+            && current.options().getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
+    if (restartsClaims) {
+      updated =
+          updated
+              .withOption(
+                  TopicState.PLACEMENT_GENERATION,
+                  Integer.toString(stored.state().placementGeneration() + 1))
+              .withOption(TopicState.CLAIMED_PARTITIONS, Integer.toString(partitionCount));
+    }
     return new SourceUpdate(
         updated,
         TopicSource.listSplitIds(
             options.state().isBounded() ? options.state().endOffsets().size() : partitionCount),
         /* orderBarrier= */ isOrdered,
-        /* dependsOnOffsets= */ true);
+        /* dependsOnOffsets= */ true,
+/* hasMovedKeys= */ restartsClaims);
   }
 
   /**

@@ -96,10 +96,15 @@ final class TopicSource {
     return guard.enforcesPlacement() && PlacementClaim.intersectRules(options, splits).isEmpty();
   }
 
-  /** Only under the placement check does each partition increase have an order barrier. */
+  /**
+   * Under the placement check each partition increase has an order barrier. Otherwise the claims
+   * must have restarted at the last one, whose epoch the job has recorded.
+   */
   boolean mayHaveMovedKeys(List<Split> splits) {
     boolean hasGrown =
-        !options.hasSubmittedPartitions() || splits.size() > options.getPartitionCount();
+        (!options.hasSubmittedPartitions()
+                && options.state().claimedPartitionCount() != options.getPartitionCount())
+            || splits.size() > options.getPartitionCount();
     return !options.format().hasKeyColumnFrom(schema, "$partition")
         && ((hasGrown && !guard.enforcesPlacement())
             || PlacementClaim.intersectRules(options, splits).isEmpty());

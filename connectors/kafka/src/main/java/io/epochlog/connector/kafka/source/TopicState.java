@@ -35,6 +35,7 @@ import java.util.stream.Stream;
  *     ones.
  * @param orderedOffsets the {@link OrderedPrefix} at the last update with an order barrier, or empty
  * @param placementGeneration rises to discard the placement claims in the offsets
+ * @param claimedPartitionCount the count of the last increase that has discarded them, or 0
  */
 public record TopicState(
     String topicId,
@@ -49,6 +50,7 @@ public record TopicState(
     List<Long> uncomparedEndOffsets,
     List<Long> orderedOffsets,
     int placementGeneration,
+    int claimedPartitionCount,
     TopicBaseline baseline,
     SkippedRecords skippedRecords) {
   static final String TOPIC_ID = "topic_id";
@@ -62,6 +64,7 @@ public record TopicState(
   static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
   static final String ORDERED_OFFSETS = "stage.ordered_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
+  static final String CLAIMED_PARTITIONS = "stage.claimed_partitions";
 
   /** The keys that {@code job update} carries over from the stored options. */
   static final List<String> RETAINED_KEYS =
@@ -77,6 +80,7 @@ public record TopicState(
                   UNCOMPARED_END_OFFSETS,
 ORDERED_OFFSETS,
                   PLACEMENT_GENERATION,
+CLAIMED_PARTITIONS,
                   KafkaOptions.KEY_ORDER_CHECK,
                   SkippedRecords.KEY,
                   SourceFactory.ORDER_BARRIER_KEY,
@@ -97,6 +101,7 @@ ORDERED_OFFSETS,
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
 parseResolvedNumbers(options, ORDERED_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
+(int) options.getLong(CLAIMED_PARTITIONS, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
         SkippedRecords.parse(options));
   }

@@ -47,7 +47,8 @@ final class UpdateResolver {
         storeUncomparedEnds(current, update.options()),
         update.addedSplitIds(),
         update.orderBarrier(),
-        /* dependsOnOffsets= */ true);
+        /* dependsOnOffsets= */ true,
+        update.hasMovedKeys());
   }
 
   /** Returns {@code options} with the topic's saved offsets as its uncompared end offsets. */

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.sink.KafkaSinkFactory;
+import com.google.protobuf.ByteString;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
@@ -106,9 +108,40 @@ class SavedOffsetsTest {
     assertThat(job.createSource().mayHaveMovedKeys(getState(job).splits())).isFalse();
 
     topic.addPartitions(3);
-    job.updateJob(setup.setOption("partitions", "3"));
+    job.setOffset(2, ByteString.EMPTY);
 
     assertThat(job.createSource().mayHaveMovedKeys(getState(job).splits())).isTrue();
+  }
+
+  /** The producer places key 4 by its remainder, which the increase changes from 0 to 1. */
+  @Test
+  void reportsMovedKeysAfterTheUpdateOfAnIncreaseOnlyIfALaterRecordIsMisplaced() throws Exception {
+    SourceJob job = submitJob(EVERY_RECORD);
+    topic.sendValues(0, List.of(SourceJob.formatRow(4, 1)));
+    topic.addPartitions(3);
+    topic.sendValues(1, List.of(SourceJob.formatRow(4, 2)));
+    job.resumeJob().pollRows(2);
+
+    assertThat(job.updateJob(setup.setOption("partitions", "3")).hasMovedKeys()).isTrue();
+    topic.sendValues(1, List.of(SourceJob.formatRow(4, 3)));
+    job.resumeJob().pollRows(1);
+    assertThat(job.createSource().mayHaveMovedKeys(getState(job).splits())).isFalse();
+
+    topic.sendValues(0, List.of(SourceJob.formatRow(4, 4)));
+    job.resumeJob().pollRows(1);
+    assertThat(job.createSource().mayHaveMovedKeys(getState(job).splits())).isTrue();
+  }
+
+  @Test
+  void identifiesATopicWithoutAnEndAsAKafkaSinkDoes() throws Exception {
+    Set<String> targets =
+        new KafkaSinkFactory().identifyTargets(setup.getOptions(), SourceJob.SCHEMA);
+
+    assertThat(factory.identifyUnboundedInputs(setup.resolveOptions()))
+        .isNotEmpty()
+        .isEqualTo(targets);
+    assertThat(factory.identifyUnboundedInputs(setup.setOption("end", "latest").resolveOptions()))
+        .isEmpty();
   }
 
   @Test

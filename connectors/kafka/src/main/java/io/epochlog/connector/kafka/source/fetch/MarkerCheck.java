@@ -180,10 +180,24 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
    */
   Optional<String> findStopCause(
       int partition, long batchOffset, long offset, TransactionOutcomes outcomes) {
-    return openTransactions.stream()
-        .filter(open -> open.lacksMarker() && open.firstOffset() <= batchOffset)
-        .min(Comparator.comparingLong(OpenTransaction::firstOffset))
-        .map(open -> describeOmission(open, outcomes.formatId(partition, open), offset));
+    if (openTransactions.stream().noneMatch(OpenTransaction::lacksMarker)) {
+      return Optional.empty();
+    }
+    List<OpenTransaction> unmarked =
+        openTransactions.stream()
+            .filter(OpenTransaction::lacksMarker)
+            .sorted(Comparator.comparingLong(OpenTransaction::firstOffset))
+            .toList();
+    if (unmarked.getFirst().firstOffset() > batchOffset) {
+      return Optional.empty();
+    }
+    List<String> ids = unmarked.stream().map(open -> outcomes.formatId(partition, open)).toList();
+    return Optional.of(
+        describeOmission(unmarked.getFirst(), ids.getFirst(), offset)
+            + (ids.size() > 1
+                ? ". These later transactions lack theirs too: "
+                    + String.join(", ", ids.subList(1, ids.size()))
+                : ""));
   }
 
   private static String describeOmission(OpenTransaction open, String id, long offset) {

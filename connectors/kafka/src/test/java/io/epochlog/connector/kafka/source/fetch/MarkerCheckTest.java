@@ -92,6 +92,17 @@ class MarkerCheckTest {
   }
 
   @Test
+  void namesEveryKnownTransactionWithoutAMarker() {
+    addRecord(PRODUCER_ID, 1);
+    addRecord(PRODUCER_ID + 1, 1);
+    leaderEpoch++;
+    addRecord(PRODUCER_ID, 2);
+    addRecord(PRODUCER_ID + 1, 2);
+
+    assertThat(fetchRecords(4)).contains("\"events:0:0-1/7\"", "events:0:1-2/8");
+  }
+
+  @Test
   void stopsBeforeCommittedRecordsThatTheNextMarkerAborts() {
     addUnmarkedTransaction(ControlRecordType.ABORT);
     aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
