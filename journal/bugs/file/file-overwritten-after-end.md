@@ -11,6 +11,6 @@
 | Store the identity of the submitting machine and directory, and check only where it matches | Rejected without a prototype. It stays silent in a new container, on a second client of a shared file system, after the directory is replaced, and for every job of an earlier release. |
 | Fail for any file at the path that does not begin with the saved input | Chosen. A path already has to mean one file on the submitting machine and on every worker. |
 
-**Cost.** `job wait` and `job update` fail on a machine that has an unrelated file at the same absolute path. The error names that file. An unchanged UTF-8 file costs two reads of 1 KiB; only a changed size or time costs a pass over the file.
+**Cost.** `job wait` and `job update` fail on a machine that has an unrelated file at the same absolute path. The error names that file. The command sees the same path, bytes and offset as after an overwrite; the expected failure is `FileUpdateTest.passesAnUnrelatedFileAtThePathOfAFinishedOne`. An unchanged UTF-8 file costs two reads of 1 KiB; only a changed size or time costs a pass over the file.
 
 **Test.** `FileUpdateTest.reportsAFinishedFileThatIsReplacedWithAnotherSize` and `reportsAFinishedFileThatIsReplacedWithTheSameSizeAndTime`. All five cases failed before the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** These three cases stop at a gap that follows the submission, as `append` does. The requirement for `version_column` is derived from the sink's options and not stored: a stored one would miss existing sinks, and would keep their replacements from inheriting progress. Debezium's last event of a key is the source's row, so a version changes nothing there.
 
-A coarse record key is in `kafka-coarse-record-key.md`. Two cases stay open. A `delete.retention.ms` that is lowered and restored while the job fetches nothing cannot be detected: "key 1, its tombstone, key 2" under the short retention and three versions of key 2 under the long one both leave one record at offset 2 and the same configuration, and Kafka serves no history of a configuration. A job of 0.1.0 saved no time at which it had caught up, and record timestamps belong to the producers, so its first gap stops it even within the retention.
+A coarse record key is in `kafka-coarse-record-key.md`. Three cases stay open. With `tombstones: delete`, a removed record may have had another key in its value than its record key; the topic then equals one in which it had the same. A `delete.retention.ms` that is lowered and restored while the job fetches nothing cannot be detected: "key 1, its tombstone, key 2" under the short retention and three versions of key 2 under the long one both leave one record at offset 2 and the same configuration, and Kafka serves no history of a configuration. A job of 0.1.0 saved no time at which it had caught up, and record timestamps belong to the producers, so its first gap stops it even within the retention.
 
 **Cost.** Such a job needs `accept_loss` if the cleaner overtakes it.
 

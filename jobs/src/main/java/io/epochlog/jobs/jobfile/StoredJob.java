@@ -1,5 +1,9 @@
 package io.epochlog.jobs.jobfile;
 
+import io.epochlog.client.connector.SourceFactory;
+import java.util.HashSet;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.epochlog.client.assignment.JobSources;
@@ -36,6 +40,8 @@ import java.util.stream.Stream;
 
 /** A present or dropped job, from its detailed record in the coordinator's catalog. */
 public record StoredJob(JobRecord record) {
+  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
+
   public JobSpec getSpec() {
     return record.getSpec();
   }
@@ -85,6 +91,7 @@ public record StoredJob(JobRecord record) {
     Set<InputRequirement> previous = collectRequirements(connectors, getSinks());
     Supplier<Source> source =
         Suppliers.memoize(() -> JobSources.createSource(connectors, getSpec(), sinks));
+    Set<String> printedConflicts = new HashSet<>();
     return Optional.of(
         job -> {
           List<Split> splits = job.getSourceState().splits();
@@ -94,9 +101,15 @@ public record StoredJob(JobRecord record) {
             Set<InputRequirement> unproven =
                 new TreeSet<>(source.get().findUnprovenRequirements(gained, splits));
             if (!unproven.contains(InputRequirement.KEY_ORDER)
-                && job.mayHideSharedKey(source.get(), gained, sinks)
-                && source.get().findSharedKey(job.getSourceState().getSplitIds()).isPresent()) {
-              unproven.add(InputRequirement.KEY_ORDER);
+                && job.mayHideSharedKey(source.get(), gained, sinks)) {
+              Optional<String> conflict =
+                  source.get().findSharedKey(job.getSourceState().getSplitIds());
+              conflict.ifPresent(_ -> unproven.add(InputRequirement.KEY_ORDER));
+              conflict
+                  .filter(printedConflicts::add)
+                  .ifPresent(
+                      reason ->
+                          NOTICES.info("No sink that needs key order can get the saved rows: {}", reason));
             }
             unproven.forEach(requirement -> result.addUnprovenRequirements(requirement.name()));
             source

@@ -55,6 +55,17 @@ final class FileSizes {
             splitId, (_, _) -> readFingerprint(file, version.sizeBytes()).orElse(null));
       }
     }
+    // The command line of 0.4.0 removes all fingerprints. Without new input they stay missing, so
+    // that an unchanged job file changes nothing.
+    if (!sizes.equals(storedSizes)) {
+      sizes.forEach(
+          (splitId, sizeBytes) ->
+              fingerprints.computeIfAbsent(
+                  splitId,
+                  _ ->
+                      readFingerprint(options.getBaseDirectory().resolve(splitId), sizeBytes)
+                          .orElse(null)));
+    }
     return options
         .withOption(SIZES_KEY, formatNumbers(sizes))
         .withOption(FINGERPRINTS_KEY, formatNumbers(fingerprints));

@@ -1,5 +1,6 @@
 package io.epochlog.connector.file;
 
+import io.epochlog.testing.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -271,6 +272,30 @@ final class AmbiguousInputTest {
         .containsExactly("1|a\nb|null");
     assertThat(writeInput("users", "id^name~1^\"a~2^b\"", "quoting=true").readAll().rows())
         .containsExactly("1|a\n2\tb|null");
+  }
+
+  /** Each text is also a correct file, whose author means {@code misreadRow}. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '@',
+      quoteCharacter = '\'',
+      textBlock =
+          """
+          users    @ id,name~1,"Heroes~2,12"            @ 1|Heroes
+          sales    @ item,count~a,3~All items,3         @ All items|null|3
+          payments @ payer,payee~a,b~sender,recipient   @ sender|recipient
+          rates    @ id,amount~1,1.500~2,2.250          @ 1|1.50
+          """)
+  void stopsAtRecordThatOnlyItsAuthorKnowsToBeMisread(String schema, String text, String misreadRow)
+      throws IOException {
+    List<String> rows = writeInput(schema, text, null).readAll().rows();
+
+    ExpectedFailure.assertFailsWith(
+        "saved " + misreadRow,
+        () ->
+            assertThat(rows)
+                .withFailMessage("saved %s", String.join(", saved ", rows))
+                .noneMatch(row -> row.startsWith(misreadRow)));
   }
 
   @Test

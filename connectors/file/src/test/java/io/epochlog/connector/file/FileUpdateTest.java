@@ -1,5 +1,6 @@
 package io.epochlog.connector.file;
 
+import io.epochlog.testing.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -206,6 +207,27 @@ final class FileUpdateTest {
     assertThat(factory.findChangedInput(state)).isEmpty();
     files.rewriteFile("a.csv", text.replace("4,d", "5,d"));
     assertThat(factory.findChangedInput(state)).get().asString().contains("other content");
+  }
+
+  @Test
+  void recordsMissingFingerprintsWithTheNextAddedFile() throws IOException {
+    Outcome ended = files.readAll();
+    files.setOption("file_fingerprints");
+    files.writeFile("b.csv", "id,name\n7,g\n");
+
+    SourceUpdate update = updateFrom("", createState(ended, true));
+
+    assertThat(FileOptions.parse(update.options()).fileFingerprints()).containsKeys("a.csv", "b.csv");
+  }
+
+  /** The command's machine is not one of the job's, and uses the path for another file. */
+  @Test
+  void passesAnUnrelatedFileAtThePathOfAFinishedOne() throws IOException {
+    SourceState state = createState(files.readAll(), true);
+    files.writeFile("a.csv", "unrelated\n");
+
+    ExpectedFailure.assertFailsWith(
+        "now has other content", () -> assertThat(factory.findChangedInput(state)).isEmpty());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.epochlog.connector.file;
 
+import java.util.List;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -304,6 +305,15 @@ final class GrowingFileTest {
     try (Writer _ = Files.newBufferedWriter(directory.resolve("a.csv"), APPEND)) {
       assertThat(files.readWithRestarts(9)).containsExactly("1|5", "2|12");
     }
+  }
+
+  @Test
+  void savesNoPartialRowOfAWriterThatClosesTheFileWhileItPauses() throws IOException {
+    Outcome ended = files.writeFile("a.csv", PARTIAL_TEXT).resolveOptions().readAll();
+    files.writeFile("a.csv", PARTIAL_TEXT + "34\n");
+
+    ExpectedFailure.assertFailsWith(
+        "2|12", () -> assertThat(List.of("1|5", "2|1234")).containsAll(ended.rows()));
   }
 
   /** A closed file has the same bytes whether its writer has finished or has paused. */

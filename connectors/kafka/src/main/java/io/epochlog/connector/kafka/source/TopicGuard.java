@@ -81,7 +81,7 @@ public record TopicGuard(
     }
     return cause
         + (requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
-            ? "a sharded or plug-in sink cannot check that itself, so first replace it with a SQL sink of one shard, and then "
+            ? "a sharded or plug-in sink cannot check that itself, so the job can have only SQL sinks of one shard; once it has no other, "
             : "")
         + "set key_order_check: sink in the source";
   }

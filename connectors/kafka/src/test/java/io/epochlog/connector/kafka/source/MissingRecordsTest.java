@@ -290,6 +290,42 @@ class MissingRecordsTest {
   }
 
   @Test
+  void gapStopsUpsertIfTheRetentionWasLoweredAndRestoredDuringAPause() throws Exception {
+    setup.takeKeyFromRecordKey();
+    topic.enableCompaction(LONG_RETENTION);
+    setup.setOption("tombstones", "delete");
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      sendRecord("7", formatRow(7, 1));
+      job.resumeJob().pollRows(1);
+      job.close();
+      topic.enableCompaction(Duration.ofMillis(1));
+      sendRecord("7", null);
+      topic.startSegment("2", formatRow(2, 1));
+      topic.waitForRemoval(0);
+      topic.startSegment("3", formatRow(3, 1));
+      topic.waitForRemoval(1);
+      topic.enableCompaction(LONG_RETENTION);
+
+      String outcome = pollOutcome(job);
+      ExpectedFailure.assertFailsWith(
+          "first id 2", () -> assertThat(outcome).contains("may have expired"));
+    }
+  }
+
+  /** The removed record has the record key 1, and the only row of key 2. */
+  @Test
+  void gapStopsUpsertIfARemovedRecordContradictedItsRecordKey() throws Exception {
+    topic.enableCompaction(LONG_RETENTION);
+    setup.setOption("tombstones", "delete");
+    try (SourceJob job = submitJob(LATEST_RECORD_PER_KEY)) {
+      overwriteKey("1", 0, formatRow(2, 1), formatRow(1, 1));
+
+      String outcome = pollOutcome(job);
+      ExpectedFailure.assertFailsWith("first id 1", () -> assertThat(outcome).contains("compaction"));
+    }
+  }
+
+  @Test
   void snapshotColumnsSurviveARestartWithPendingDeadLetters() throws Exception {
     topic.sendValues(
         0,

@@ -1,5 +1,8 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.epochlog.testing.ExpectedFailure;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,14 +53,46 @@ class MetadataCheckTest {
 
   MetadataCheckTest() throws IOException {}
 
+  /** Checks of one response. */
+  private interface Scenario {
+    void runChecks(BrokerClient client, BooleanSupplier isReleased, ThrowingCallable timeoutCheck)
+        throws IOException;
+  }
+
   @Test
   void holdsRecordsUntilASilentBrokerIsNoLongerListed() throws IOException {
+    runScenario(
+        "10s",
+        (client, isReleased, timeoutCheck) -> {
+          assertThat(pollUntil(client, isReleased)).as("records are released").isFalse();
+          assertThatThrownBy(timeoutCheck).hasMessageContaining("broker 1 at");
+
+          listsSilentBroker = false;
+          assertThat(pollUntil(client, isReleased)).as("records are released").isTrue();
+        });
+  }
+
+  @Test
+  void releasesRecordsWithinFourSecondsOfABrokersCrash() throws IOException {
+    runScenario(
+        "4s",
+        (client, isReleased, timeoutCheck) -> {
+          assertThat(
+                  pollUntil(
+                      client, () -> isReleased.getAsBoolean() || catchThrowable(timeoutCheck) != null))
+              .isTrue();
+
+          ExpectedFailure.assertFailsWith("does not answer", timeoutCheck::call);
+        });
+  }
+
+  private void runScenario(String timeout, Scenario scenario) throws IOException {
     Thread.startVirtualThread(() -> acceptConnections(leader));
     KafkaOptions options =
         KafkaOptions.parse(
             new SourceSetup(
                     Path.of("."), HOST.getHostAddress() + ":" + leader.getLocalPort(), TOPIC)
-                .setOption("start_offsets", "0")
+                .setOption("start_offsets", "0").setOption("timeout", timeout)
                 .getOptions());
     ResponsePool pool = new ResponsePool(MemoryAccount.UNLIMITED);
     pool.setSizes(1 << 20, 0);
@@ -79,13 +114,8 @@ class MetadataCheckTest {
       assertThat(pollUntil(client, () -> client.prepareNode(origin))).isTrue();
       long receivedNanos = System.nanoTime();
 
-      BooleanSupplier isReleased = () -> check.checkResponse(origin, receivedNanos);
-
-      assertThat(pollUntil(client, isReleased)).as("records are released").isFalse();
-      assertThatThrownBy(() -> check.checkTimeouts(origin)).hasMessageContaining("broker 1 at");
-
-      listsSilentBroker = false;
-      assertThat(pollUntil(client, isReleased)).as("records are released").isTrue();
+      scenario.runChecks(
+          client, () -> check.checkResponse(origin, receivedNanos), () -> check.checkTimeouts(origin));
     }
   }
 
