@@ -61,7 +61,7 @@ record JobUpdater(
                   parsed.update().getSinksList(),
                   ChangeJobRequest.newBuilder()
                       .setUpdateJob(parsed.update())
-.addAllUnprovenRequirements(parsed.unprovenRequirements())
+                      .addAllUnprovenRequirements(parsed.unprovenRequirements())
                       .setAdoption(
                           ReplayGuard.createAdoption(allowsReplay, /* areRowsMoved= */ false)),
                   transaction::commitChange);

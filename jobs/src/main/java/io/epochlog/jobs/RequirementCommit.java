@@ -40,7 +40,7 @@ record RequirementCommit(
     for (int attempt = 1; ; attempt++) {
       change
           .clearUnprovenRequirements()
-.addAllUnprovenRequirements(knownUnproven)
+          .addAllUnprovenRequirements(knownUnproven)
           .clearSourceOptions()
           .mergeFrom(check.apply(jobReader.get()));
       try {

@@ -83,7 +83,8 @@ public interface Source {
 
   /**
    * Returns, without I/O, whether a key may have changed its split before the offsets of {@code
-   * splits}, at another point than an order barrier or an update with {@link SourceUpdate#hasMovedKeys}.
+   * splits}, at another point than an order barrier or an update with {@link
+   * SourceUpdate#hasMovedKeys}.
    */
   default boolean mayHaveMovedKeys(List<Split> splits) {
     return false;

@@ -29,6 +29,7 @@ public record SourceUpdate(
       boolean dependsOnOffsets) {
     this(options, addedSplitIds, orderBarrier, dependsOnOffsets, /* hasMovedKeys= */ false);
   }
+
   /** Creates an update after which each key stays in its split. */
   public SourceUpdate(ConnectorOptions options, List<String> addedSplitIds) {
     this(options, addedSplitIds, /* orderBarrier= */ false, /* dependsOnOffsets= */ false);

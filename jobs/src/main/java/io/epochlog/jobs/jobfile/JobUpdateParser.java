@@ -1,8 +1,8 @@
 package io.epochlog.jobs.jobfile;
 
-import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
@@ -47,7 +47,8 @@ public final class JobUpdateParser {
    * @param changes one line for each difference
    * @param unprovenRequirements those that the saved rows may not meet
    */
-  public record ParsedUpdate(JobUpdate update, JobSpec job, List<String> changes, List<String> unprovenRequirements) {}
+  public record ParsedUpdate(
+      JobUpdate update, JobSpec job, List<String> changes, List<String> unprovenRequirements) {}
 
   private final ConnectorRegistry connectors;
   private final YamlValue root;

@@ -1,17 +1,17 @@
 package io.epochlog.jobs.jobfile;
 
-import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.CoordinatedSink;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.consumer.ConsumerSinkFactory;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.rpc.QueryPlans;
+import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.SinkSpec;
@@ -90,7 +90,8 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
   }
 
   /** A filter may end such a loop. */
-  private static void checkTargetIsNoInput(ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
+  private static void checkTargetIsNoInput(
+      ConnectorRegistry connectors, JobSpec job, SinkSpec sink) {
     ConnectorSpec source = job.getSource().getConnector();
     if (!source.getType().equalsIgnoreCase(sink.getConnector().getType())
         || sink.getConnector().getQuery().hasFilter()) {

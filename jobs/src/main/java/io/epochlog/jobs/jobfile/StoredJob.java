@@ -1,9 +1,5 @@
 package io.epochlog.jobs.jobfile;
 
-import io.epochlog.client.connector.SourceFactory;
-import java.util.HashSet;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Sets;
 import io.epochlog.client.assignment.JobSources;
@@ -12,6 +8,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
+import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.ownership.SharingRules;
@@ -30,6 +27,7 @@ import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.UnprovenRequirement;
 import io.epochlog.rpc.proto.UpdateJobRequest;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +35,8 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A present or dropped job, from its detailed record in the coordinator's catalog. */
 public record StoredJob(JobRecord record) {
@@ -109,7 +109,8 @@ public record StoredJob(JobRecord record) {
                   .filter(printedConflicts::add)
                   .ifPresent(
                       reason ->
-                          NOTICES.info("No sink that needs key order can get the saved rows: {}", reason));
+                          NOTICES.info(
+                              "No sink that needs key order can get the saved rows: {}", reason));
             }
             unproven.forEach(requirement -> result.addUnprovenRequirements(requirement.name()));
             source

@@ -17,7 +17,9 @@ import java.util.Set;
 /** The source type {@code list}, whose splits are an option, and the sink type {@code table}. */
 public final class FakeConnectors {
   public static final ConnectorRegistry REGISTRY =
-      new ConnectorRegistry(List.of(new ListSourceFactory("list"), new ListSourceFactory("table")), List.of(new TableSinkFactory()));
+      new ConnectorRegistry(
+          List.of(new ListSourceFactory("list"), new ListSourceFactory("table")),
+          List.of(new TableSinkFactory()));
 
   private FakeConnectors() {}
 

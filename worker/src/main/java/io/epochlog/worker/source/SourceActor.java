@@ -1,9 +1,7 @@
 package io.epochlog.worker.source;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.SourceReader;
@@ -17,8 +15,10 @@ import io.epochlog.core.row.InvalidValueException;
 import io.epochlog.rpc.proto.SplitState;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

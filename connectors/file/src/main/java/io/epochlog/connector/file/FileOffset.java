@@ -1,10 +1,10 @@
 package io.epochlog.connector.file;
 
-import java.nio.file.Path;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 
 /**
  * A position between two records of a file, and what a reader must know to resume there.
@@ -13,7 +13,8 @@ import java.nio.charset.StandardCharsets;
  * @param fileSizeBytes the file's size when it was read, or {@link #UNKNOWN_SIZE}
  * @param rejected whether the next record was rejected, so that the file is expected to change
  * @param conventions the {@link FileConventions} by which the rows before it were read
- * @param modifiedNanos the modification time at which the file had the input before it, or {@link #UNVERIFIED}
+ * @param modifiedNanos the modification time at which the file had the input before it, or {@link
+ *     #UNVERIFIED}
  * @param changedNanos the inode's change time before that input was read or last verified, or 0
  */
 record FileOffset(
@@ -23,7 +24,7 @@ record FileOffset(
     boolean rejected,
     int conventions,
     long modifiedNanos,
- long changedNanos) {
+    long changedNanos) {
   static final long UNKNOWN_SIZE = -1;
 
   private static final long UNVERIFIED = Long.MIN_VALUE;
@@ -90,11 +91,18 @@ record FileOffset(
         // Version 1 does not record a rejection, so the file may be awaiting a correction.
         ? new FileOffset(position, finished, UNKNOWN_SIZE, /* rejected= */ !finished, 0, 0, 0)
         : new FileOffset(
-            position, finished, bytes.getLong(), bytes.get() != 0, bytes.get(), modifiedNanos, changedNanos);
+            position,
+            finished,
+            bytes.getLong(),
+            bytes.get() != 0,
+            bytes.get(),
+            modifiedNanos,
+            changedNanos);
   }
 
   ByteString encode(ByteString scans) {
-    ByteBuffer bytes = ByteBuffer.allocate(ENCODED_BYTES + scans.size() + Long.BYTES).put(FORMAT_VERSION);
+    ByteBuffer bytes =
+        ByteBuffer.allocate(ENCODED_BYTES + scans.size() + Long.BYTES).put(FORMAT_VERSION);
     bytes.putLong(position.byteCount).putLong(position.lineCount).putInt(position.fingerprint);
     bytes.put((byte) (finished ? 1 : 0)).putLong(fileSizeBytes).put((byte) (rejected ? 1 : 0));
     bytes.put((byte) conventions).putLong(position.digest).putLong(modifiedNanos);
@@ -104,7 +112,8 @@ record FileOffset(
 
   /** Returns this offset in a file that has been opened with {@code sizeBytes}. */
   FileOffset withFileSize(long sizeBytes) {
-    return new FileOffset(position, false, sizeBytes, false, conventions, modifiedNanos, changedNanos);
+    return new FileOffset(
+        position, false, sizeBytes, false, conventions, modifiedNanos, changedNanos);
   }
 
   /** Version 1 has no size. That of a finished UTF-8 file with rows is its position. */
@@ -113,20 +122,24 @@ record FileOffset(
             && fileSizeBytes == UNKNOWN_SIZE
             && position.byteCount > 0
             && encoding.equals(StandardCharsets.UTF_8)
-        ? new FileOffset(position, true, position.byteCount, rejected, conventions, modifiedNanos, changedNanos)
+        ? new FileOffset(
+            position, true, position.byteCount, rejected, conventions, modifiedNanos, changedNanos)
         : this;
   }
 
   FileOffset withRejection() {
-    return new FileOffset(position, finished, fileSizeBytes, true, conventions, modifiedNanos, changedNanos);
+    return new FileOffset(
+        position, finished, fileSizeBytes, true, conventions, modifiedNanos, changedNanos);
   }
 
   FileOffset withModifiedNanos(long nanos) {
-    return new FileOffset(position, finished, fileSizeBytes, rejected, conventions, nanos, changedNanos);
+    return new FileOffset(
+        position, finished, fileSizeBytes, rejected, conventions, nanos, changedNanos);
   }
 
   FileOffset withChangedNanos(long nanos) {
-    return new FileOffset(position, finished, fileSizeBytes, rejected, conventions, modifiedNanos, nanos);
+    return new FileOffset(
+        position, finished, fileSizeBytes, rejected, conventions, modifiedNanos, nanos);
   }
 
   /** Returns this offset in a file whose saved input must be read again. */

@@ -225,7 +225,10 @@ final class SplitReader {
     }
   }
 
-  /** Returns the file at the offset, or null while its saved input is being verified, and if that has shown that it is still finished. */
+  /**
+   * Returns the file at the offset, or null while its saved input is being verified, and if that
+   * has shown that it is still finished.
+   */
   private @Nullable OpenFile prepareInput() throws IOException {
     if (input == null) {
       openAtOffset();
@@ -252,7 +255,8 @@ final class SplitReader {
   /** Opens the file at the offset or, if it has been modified, starts its verification. */
   private void openAtOffset() throws IOException {
     long sizeBytes = changes.recordOpen();
-    // The change time counts only here and at the end, so a repeated chmod costs at most two passes.
+    // The change time counts only here and at the end, so a repeated chmod costs at most two
+    // passes.
     if (!wasOpened && offset.hasOtherChangeTime(file)) {
       setOffset(offset.requireVerification());
     }

@@ -1,12 +1,12 @@
 package io.epochlog.connector.file;
 
-import io.epochlog.testing.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
 import io.epochlog.connector.file.FileFixture.Outcome;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.file;
 
-import io.epochlog.testing.ExpectedFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -13,6 +12,7 @@ import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.file.FileFixture.Outcome;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -201,7 +201,8 @@ final class FileUpdateTest {
   @Test
   void reportsAnEditInTheMiddleOfAFinishedFileThatRestoresItsTime() throws IOException {
     String text = TEXT + "3,c\n".repeat(1000) + "4,d\n" + "3,c\n".repeat(1000);
-    SourceState state = createState(files.writeFile("a.csv", text).resolveOptions().readAll(), true);
+    SourceState state =
+        createState(files.writeFile("a.csv", text).resolveOptions().readAll(), true);
 
     files.rewriteFile("a.csv", text);
     assertThat(factory.findChangedInput(state)).isEmpty();
@@ -217,7 +218,8 @@ final class FileUpdateTest {
 
     SourceUpdate update = updateFrom("", createState(ended, true));
 
-    assertThat(FileOptions.parse(update.options()).fileFingerprints()).containsKeys("a.csv", "b.csv");
+    assertThat(FileOptions.parse(update.options()).fileFingerprints())
+        .containsKeys("a.csv", "b.csv");
   }
 
   /** The command's machine is not one of the job's, and uses the path for another file. */

@@ -1,23 +1,23 @@
 package io.epochlog.connector.kafka.format;
 
-import io.epochlog.connector.text.FieldTarget;
-import io.epochlog.core.schema.ColumnType;
-import io.epochlog.core.row.RowBuilder;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Map;
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import io.epochlog.connector.text.FieldPath;
+import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Makes the log positions and times of Debezium's events usable as a sink's {@code version_column}.
@@ -47,7 +47,8 @@ final class EventVersions {
   private final boolean appliesOverlappingDeletes;
 
   EventVersions(Schema schema, RecordFormat format) {
-    FieldTarget source = ChangeEventDecoder.selectFields(Map.of("sequence", new FieldTarget.Leaf(0)));
+    FieldTarget source =
+        ChangeEventDecoder.selectFields(Map.of("sequence", new FieldTarget.Leaf(0)));
     sequences =
         Suppliers.memoize(
             () ->
@@ -106,7 +107,8 @@ final class EventVersions {
   }
 
   /** An event of an incremental snapshot has no position, and follows all streamed commits. */
-  private void setLastCommitPosition(SourceRecord record, int column, ColumnVector values, int row) {
+  private void setLastCommitPosition(
+      SourceRecord record, int column, ColumnVector values, int row) {
     SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
     if (!snapshot.adjustsVersions()) {
       snapshot.recordMissingVersion(column);
@@ -115,7 +117,9 @@ final class EventVersions {
     sequence.clear();
     RowBuilder builder = sequence.beginRow();
     int start = record.getValueStart();
-    sequences.get().decodePayload(builder, record.getData(), start, start + record.getValueLength());
+    sequences
+        .get()
+        .decodePayload(builder, record.getData(), start, start + record.getValueLength());
     builder.endRow(Operation.INSERT, 0);
     Matcher matcher = SEQUENCE_PATTERN.matcher(sequence.getColumn(0).getString(0));
     if (matcher.matches() && values.getDefinition().type().equals(ColumnType.INT64)) {

@@ -1,15 +1,15 @@
 package io.epochlog.connector.kafka.format;
 
-import io.epochlog.connector.text.JsonText;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.json.JsonFactory;
 import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.JsonText;
 import java.math.BigDecimal;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

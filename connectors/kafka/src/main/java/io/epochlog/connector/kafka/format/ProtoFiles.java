@@ -132,7 +132,8 @@ final class ProtoFiles {
   }
 
   private FileDescriptor buildFile(String name, String text) {
-    ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), ProtoText.normalizeText(text));
+    ProtoFileElement parsed =
+        ProtoParser.Companion.parse(Location.get(name), ProtoText.normalizeText(text));
     boolean isProto3 = parsed.getSyntax() == Syntax.PROTO_3;
     FileDescriptorProto.Builder file =
         FileDescriptorProto.newBuilder()

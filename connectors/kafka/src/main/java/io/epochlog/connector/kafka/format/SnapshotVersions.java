@@ -9,8 +9,8 @@ import java.util.TreeMap;
 
 /**
  * The highest values that one partition's snapshot events have had in the columns of {@link
- * EventVersions}, and the highest position of its deletes that no tombstone has followed. It is part
- * of the split's offset.
+ * EventVersions}, and the highest position of its deletes that no tombstone has followed. It is
+ * part of the split's offset.
  */
 public final class SnapshotVersions {
   private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
@@ -98,9 +98,9 @@ public final class SnapshotVersions {
   }
 
   /**
-   * Orders later changes after the delete at {@code offset}. An insert is logged before it waits for
-   * the transaction that deletes its key, so its position can be the lower one. If keys are shared,
-   * a raised delete would win against its key's insert in another partition.
+   * Orders later changes after the delete at {@code offset}. An insert is logged before it waits
+   * for the transaction that deletes its key, so its position can be the lower one. If keys are
+   * shared, a raised delete would win against its key's insert in another partition.
    */
   void recordDelete(int column, long position, long offset) {
     if (mayShareKeys) {

@@ -1,12 +1,9 @@
 package io.epochlog.connector.kafka.sink;
 
-import com.google.common.net.HostAndPort;
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.Locations;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkFactory;
 import io.epochlog.core.schema.Schema;
-import java.util.HashSet;
 import java.util.Set;
 
 /** Creates sinks of type {@code kafka}. */

@@ -1,8 +1,5 @@
 package io.epochlog.connector.kafka.sink;
 
-import com.google.common.base.Preconditions;
-import com.google.common.base.Splitter;
-import com.google.common.net.HostAndPort;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.kafka.common.ClientSettings;
@@ -10,8 +7,6 @@ import io.epochlog.connector.kafka.format.RegistryOptions;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 
 /**

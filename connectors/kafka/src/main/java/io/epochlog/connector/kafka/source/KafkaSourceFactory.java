@@ -139,7 +139,7 @@ public final class KafkaSourceFactory implements SourceFactory {
         splitIds,
         hasBarrier,
         updates.values().stream().anyMatch(SourceUpdate::dependsOnOffsets),
-updates.values().stream().anyMatch(SourceUpdate::hasMovedKeys));
+        updates.values().stream().anyMatch(SourceUpdate::hasMovedKeys));
   }
 
   /**
@@ -265,7 +265,9 @@ updates.values().stream().anyMatch(SourceUpdate::hasMovedKeys));
                   .withOption(
                       TopicState.ORDERED_OFFSETS,
                       TopicState.formatNumbers(
-                          prefix.map(found -> found.offsetsByTopic().get(index)).orElse(List.of())));
+                          prefix
+                              .map(found -> found.offsetsByTopic().get(index))
+                              .orElse(List.of())));
         });
   }
 

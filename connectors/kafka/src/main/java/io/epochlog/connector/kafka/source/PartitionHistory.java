@@ -91,7 +91,8 @@ public final class PartitionHistory {
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
     SnapshotVersions versions = fields.getSnapshotVersions();
-    boolean hasExtension = !openTransactions.isEmpty() || !versions.isEmpty() || orderedPrefix != null;
+    boolean hasExtension =
+        !openTransactions.isEmpty() || !versions.isEmpty() || orderedPrefix != null;
     boolean hasSuffix = isBehind || claim != null || hasExtension;
     if (fields.isEmpty() && !hasSuffix) {
       return offset;

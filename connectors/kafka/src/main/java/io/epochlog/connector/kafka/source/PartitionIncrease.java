@@ -1,10 +1,9 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.core.feature.FeatureLevel;
-import io.epochlog.client.connector.InputRequirement;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
@@ -13,6 +12,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
+import io.epochlog.core.feature.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -95,7 +95,7 @@ final class PartitionIncrease {
             options.state().isBounded() ? options.state().endOffsets().size() : partitionCount),
         /* orderBarrier= */ isOrdered,
         /* dependsOnOffsets= */ true,
-/* hasMovedKeys= */ restartsClaims);
+        /* hasMovedKeys= */ restartsClaims);
   }
 
   /**

@@ -73,7 +73,10 @@ public final class TopicScan {
     Arrays.fill(remainingBytes, maxBytes / starts.size());
   }
 
-  /** Visits all committed records from {@code starts} to {@code ends}, and returns the positions reached. */
+  /**
+   * Visits all committed records from {@code starts} to {@code ends}, and returns the positions
+   * reached.
+   */
   public static List<PartitionPosition> scanRecords(
       KafkaOptions options, List<PartitionPosition> starts, List<Long> ends, RecordVisitor visitor)
       throws IOException {

@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  * @param uncomparedEndOffsets the offsets at the last update that ended the source's check of key
  *     order or added an order barrier, or empty. Sinks may not compare later rows with earlier
  *     ones.
- * @param orderedOffsets the {@link OrderedPrefix} at the last update with an order barrier, or empty
+ * @param orderedOffsets the {@link OrderedPrefix} at the last update with an order barrier, or
+ *     empty
  * @param placementGeneration rises to discard the placement claims in the offsets
  * @param claimedPartitionCount the count of the last increase that has discarded them, or 0
  */
@@ -78,9 +79,9 @@ public record TopicState(
                   LARGE_COLUMNS,
                   MIN_VERSIONS,
                   UNCOMPARED_END_OFFSETS,
-ORDERED_OFFSETS,
+                  ORDERED_OFFSETS,
                   PLACEMENT_GENERATION,
-CLAIMED_PARTITIONS,
+                  CLAIMED_PARTITIONS,
                   KafkaOptions.KEY_ORDER_CHECK,
                   SkippedRecords.KEY,
                   SourceFactory.ORDER_BARRIER_KEY,
@@ -99,9 +100,9 @@ CLAIMED_PARTITIONS,
         parseResolvedNumbers(options, LARGE_COLUMNS),
         parseMinVersions(options),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
-parseResolvedNumbers(options, ORDERED_OFFSETS),
+        parseResolvedNumbers(options, ORDERED_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
-(int) options.getLong(CLAIMED_PARTITIONS, 0, 0, Integer.MAX_VALUE),
+        (int) options.getLong(CLAIMED_PARTITIONS, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
         SkippedRecords.parse(options));
   }

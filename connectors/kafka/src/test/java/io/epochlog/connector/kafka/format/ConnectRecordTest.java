@@ -460,7 +460,8 @@ class ConnectRecordTest {
   @Test
   void appliesADeleteThatOverlapsTheSnapshotOnlyInItsTime() {
     DecoderFixture fixture =
-        new DecoderFixture("id int64", "lsn int64 $event.source.lsn", "ts int64 $event.source.ts_ms")
+        new DecoderFixture(
+                "id int64", "lsn int64 $event.source.lsn", "ts int64 $event.source.ts_ms")
             .setOption("envelope", "debezium");
     fixture
         .getSnapshotVersions()

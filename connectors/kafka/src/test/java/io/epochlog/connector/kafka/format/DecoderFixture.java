@@ -39,7 +39,12 @@ final class DecoderFixture {
   private byte @Nullable [] replacement;
 
   private record TestRecord(
-      byte[] data, int keyLength, int valueLength, FieldHistory history, String headerName, long offset)
+      byte[] data,
+      int keyLength,
+      int valueLength,
+      FieldHistory history,
+      String headerName,
+      long offset)
       implements SourceRecord {
     @Override
     public FieldHistory getFieldHistory() {
@@ -172,7 +177,8 @@ final class DecoderFixture {
             key == null ? -1 : key.length,
             value == null ? -1 : value.length,
             history,
-            headerName, offset);
+            headerName,
+            offset);
     decoder = decoder == null ? new RecordDecoder(schema, createFormat()) : decoder;
     RowBatch rows = new RowBatch(schema);
     while (true) {

@@ -154,7 +154,8 @@ class ProtobufFormatTest {
         registry.registerSchema(
             "events", "PROTOBUF", "\uFEFFsyntax = \"proto3\"; message Event { int64 id = 1; }");
 
-    assertThat(createFixture().decodeRecord(null, encodeRecord(id, "000801"))).isEqualTo("INSERT 1");
+    assertThat(createFixture().decodeRecord(null, encodeRecord(id, "000801")))
+        .isEqualTo("INSERT 1");
   }
 
   @Test

@@ -321,7 +321,8 @@ class MissingRecordsTest {
       overwriteKey("1", 0, formatRow(2, 1), formatRow(1, 1));
 
       String outcome = pollOutcome(job);
-      ExpectedFailure.assertFailsWith("first id 1", () -> assertThat(outcome).contains("compaction"));
+      ExpectedFailure.assertFailsWith(
+          "first id 1", () -> assertThat(outcome).contains("compaction"));
     }
   }
 

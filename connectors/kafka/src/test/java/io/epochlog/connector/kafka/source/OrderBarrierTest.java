@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import java.time.Duration;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
@@ -20,6 +19,7 @@ import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -302,7 +302,7 @@ class OrderBarrierTest {
   @Test
   void comparesTheKeysOfACompactedTopicThatHasAllSavedRecords() throws Exception {
     try (KafkaTopic other = new KafkaTopic(cluster, 1)) {
- other.setConfigs(Map.of("cleanup.policy", "compact"));
+      other.setConfigs(Map.of("cleanup.policy", "compact"));
       setup.setOption("topic", topic.getName(), other.getName()).setOption("tombstones", "delete");
       try (SourceJob job = submitJob(KEY_ORDER)) {
         other.sendRecords(List.of(other.createRecord(0, "1", formatRow(1, 1))));

@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.sink.KafkaSinkFactory;
-import com.google.protobuf.ByteString;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
@@ -10,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceState;
+import io.epochlog.connector.kafka.sink.KafkaSinkFactory;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.MonotonicClock;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import java.time.Duration;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -18,6 +17,7 @@ import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +107,8 @@ final class SourceJob implements AutoCloseable {
         () ->
             resumed.getReader().getOffsets().values().stream()
                 .map(offset -> new PartitionHistory(offset).getOrderedPrefix())
-                .anyMatch(prefix -> prefix != null && prefix.offsetsByTopic().equals(offsetsByTopic)));
+                .anyMatch(
+                    prefix -> prefix != null && prefix.offsetsByTopic().equals(offsetsByTopic)));
     close();
     prefixInterval = OrderedPrefixTracker.DEFAULT_INTERVAL;
   }

@@ -1,28 +1,21 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import java.util.UUID;
-import java.util.Set;
-import java.util.Objects;
-import io.epochlog.client.connector.SharedKeyFinder;
-import com.google.common.collect.HashBiMap;
 import com.google.common.collect.BiMap;
+import com.google.common.collect.HashBiMap;
+import io.epochlog.client.connector.SharedKeyFinder;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
 import io.epochlog.connector.kafka.source.TopicState;
-import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Finds the keys whose order a new barrier would hide in a job with several topics: those with a
@@ -120,11 +113,13 @@ public final class OvertakenKeys {
     List<Long> starts =
         IntStream.range(0, ends.size())
             .mapToObj(
-                partition -> TopicState.getOrZero(options.state().uncomparedEndOffsets(), partition))
+                partition ->
+                    TopicState.getOrZero(options.state().uncomparedEndOffsets(), partition))
             .toList();
     if (TopicScan.countOffsets(TopicScan.createPositions(starts), ends) > 0) {
       new RowScanner(options, schema)
-          .addKeys(starts, ends, keys, partition -> getIndex(topic, partition, /* isSaved= */ false));
+          .addKeys(
+              starts, ends, keys, partition -> getIndex(topic, partition, /* isSaved= */ false));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import java.util.function.IntUnaryOperator;
 import io.epochlog.client.connector.SharedKeyFinder;
 import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.format.FieldHistory;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Converts the records of offset ranges to rows, for a command. Not thread-safe. */

@@ -17,7 +17,8 @@ record SavedRange(KafkaOptions topic, Schema schema, List<Long> starts, List<Lon
   boolean addKeys(SharedKeyFinder keys, IntUnaryOperator groupSelector) throws IOException {
     if (!TopicAdmin.runQuery(
         topic,
-        admin -> admin.hasTopic(topic.topic()) && admin.skipDeletedOffsets(starts).equals(starts))) {
+        admin ->
+            admin.hasTopic(topic.topic()) && admin.skipDeletedOffsets(starts).equals(starts))) {
       return false;
     }
     RowScanner scanner = new RowScanner(topic, schema);

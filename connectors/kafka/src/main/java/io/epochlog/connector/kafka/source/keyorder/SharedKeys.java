@@ -1,21 +1,17 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import java.util.UUID;
-import java.util.Set;
 import io.epochlog.client.connector.SharedKeyFinder;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
 import io.epochlog.connector.kafka.source.TopicState;
-import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Compares the keys of an added topic with those that were saved under the source's check, for
@@ -45,7 +41,8 @@ public final class SharedKeys {
     SavedRange saved = new SavedRange(checked, schema, firstOffsets, savedEnds);
     try (SharedKeyFinder keys = new SharedKeyFinder(schema)) {
       if (checked.state().baseline().getLossCount() > 0 || !saved.addKeys(keys, _ -> 0)) {
-        return Optional.of("Kafka may have removed saved records, so their keys cannot be compared");
+        return Optional.of(
+            "Kafka may have removed saved records, so their keys cannot be compared");
       }
       new RowScanner(added, schema).addKeys(starts, ends, keys, _ -> 1);
       Set<UUID> digests = keys.findKeys((_, _) -> true, 1).keySet();
@@ -69,5 +66,4 @@ public final class SharedKeys {
                     TopicState.getOrZero(historyEnds, partition)))
         .toList();
   }
-
 }

@@ -1,10 +1,10 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.core.row.KeyHasher;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.connector.kafka.source.TopicScan;
 import io.epochlog.connector.kafka.source.TopicState;
+import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -101,7 +101,8 @@ public final class TopicKeys {
   }
 
   /** Compaction removes a key only after its tombstone. */
-  private static boolean mayLackKeys(KafkaOptions topic, List<Long> firstOffsets) throws IOException {
+  private static boolean mayLackKeys(KafkaOptions topic, List<Long> firstOffsets)
+      throws IOException {
     return topic.state().baseline().getLossCount() > 0
         || TopicAdmin.runQuery(
             topic,

@@ -1,16 +1,15 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.epochlog.testing.ExpectedFailure;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.SourceSetup;
 import io.epochlog.connector.kafka.source.TopicGuard;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -36,6 +35,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.requests.ResponseHeader;
 import org.apache.kafka.common.utils.Utils;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -79,7 +79,8 @@ class MetadataCheckTest {
         (client, isReleased, timeoutCheck) -> {
           assertThat(
                   pollUntil(
-                      client, () -> isReleased.getAsBoolean() || catchThrowable(timeoutCheck) != null))
+                      client,
+                      () -> isReleased.getAsBoolean() || catchThrowable(timeoutCheck) != null))
               .isTrue();
 
           ExpectedFailure.assertFailsWith("does not answer", timeoutCheck::call);
@@ -92,7 +93,8 @@ class MetadataCheckTest {
         KafkaOptions.parse(
             new SourceSetup(
                     Path.of("."), HOST.getHostAddress() + ":" + leader.getLocalPort(), TOPIC)
-                .setOption("start_offsets", "0").setOption("timeout", timeout)
+                .setOption("start_offsets", "0")
+                .setOption("timeout", timeout)
                 .getOptions());
     ResponsePool pool = new ResponsePool(MemoryAccount.UNLIMITED);
     pool.setSizes(1 << 20, 0);
@@ -115,7 +117,9 @@ class MetadataCheckTest {
       long receivedNanos = System.nanoTime();
 
       scenario.runChecks(
-          client, () -> check.checkResponse(origin, receivedNanos), () -> check.checkTimeouts(origin));
+          client,
+          () -> check.checkResponse(origin, receivedNanos),
+          () -> check.checkTimeouts(origin));
     }
   }
 
