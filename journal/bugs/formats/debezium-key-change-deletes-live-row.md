@@ -10,4 +10,4 @@
 
 **Cost.** Not measured.
 
-**Test.** `ConnectRecordTest.ordersTheDeleteOfAChangedPrimaryKeyBeforeItsInsert`.
+**Test.** `EventVersionsTest.ordersTheDeleteOfAChangedPrimaryKeyBeforeItsInsert`.

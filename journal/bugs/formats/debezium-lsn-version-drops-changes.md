@@ -10,4 +10,4 @@
 
 **Cost.** The job's other sinks get the raised value too. A partition that has passed its snapshot under 0.4.0 has no saved value.
 
-**Test.** `ConnectRecordTest.raisesAChangeThatOverlapsTheSnapshotOnlyForAVersionedSink`, `PartitionHistoryTest`.
+**Test.** `EventVersionsTest.raisesAChangeThatOverlapsTheSnapshotOnlyForAVersionedSink`, `PartitionHistoryTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more decoding of each such event; not measured.
 
-**Test.** `ConnectRecordTest.givesAnIncrementalSnapshotThePositionOfTheLastCommit`, which failed before.
+**Test.** `EventVersionsTest.givesAnIncrementalSnapshotThePositionOfTheLastCommit`, which failed before.

@@ -14,6 +14,6 @@ A model that read the raise found two more cases, and tests on a broker confirme
 
 **Cost.** The stop also affects a delete whose key is not inserted again, because the source keeps no keys.
 
-**Test.** `ConnectRecordTest.stopsAtAnOverlappingDeleteWhoseKeyMayBeInSeveralPartitions`, `OrderBarrierTest.ordersAMovedKeyAfterItsRaisedVersion`, `stopsAtADeleteThatOverlapsASnapshotInOneOfTwoTopics`.
+**Test.** `EventVersionsTest.stopsAtAnOverlappingDeleteWhoseKeyMayBeInSeveralPartitions`, `OrderBarrierTest.ordersAMovedKeyAfterItsRaisedVersion`, `stopsAtADeleteThatOverlapsASnapshotInOneOfTwoTopics`.
 
-**Open: a false stop.** The source does not know which column is the version, so a delete also stops if it overlaps the snapshot only in a mapped time, and the version is `lsn`. Passing it the column would need the coordinator to restart the writers whenever `version_column` changes, which is a new effect of a Raft command. `debezium.overlapping_deletes` passes it. Expected failure: `ConnectRecordTest.appliesADeleteThatOverlapsTheSnapshotOnlyInItsTime`.
+**Open: a false stop.** The source does not know which column is the version, so a delete also stops if it overlaps the snapshot only in a mapped time, and the version is `lsn`. Passing it the column would need the coordinator to restart the writers whenever `version_column` changes, which is a new effect of a Raft command. `debezium.overlapping_deletes` passes it. Expected failure: `EventVersionsTest.appliesADeleteThatOverlapsTheSnapshotOnlyInItsTime`.

@@ -10,4 +10,4 @@
 
 **Cost.** Without tombstones, overlapping changes get a raised `lsn`, and a later versioned sink may need `--from latest`.
 
-**Tests.** `ConnectRecordTest.raisesAnInsertAboveADeleteThatNoTombstoneFollows`, which failed before, and the expected failure `ordersAWaitingInsertAfterADeleteIfKeysCanBeInSeveralPartitions`.
+**Tests.** `EventVersionsTest.raisesAnInsertAboveADeleteThatNoTombstoneFollows`, which failed before, and the expected failure `ordersAWaitingInsertAfterADeleteIfKeysCanBeInSeveralPartitions`.

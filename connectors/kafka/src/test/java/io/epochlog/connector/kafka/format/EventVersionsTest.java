@@ -1,0 +1,155 @@
+package io.epochlog.connector.kafka.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochlog.testing.ExpectedFailure;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The versions that a sink gets from Debezium's positions and times. */
+class EventVersionsTest {
+  @ParameterizedTest
+  @CsvSource({"true, 50", "false, 40"})
+  void raisesAChangeThatOverlapsTheSnapshotOnlyForAVersionedSink(
+      boolean hasVersions, long expectedVersion) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
+    String event = "{'op':'%s','before':{'id':1},'after':{'id':1},'source':{'lsn':%d}}";
+    assertThat(fixture.decodeText(null, event.formatted("r", 50))).isEqualTo("INSERT 1|50");
+
+    assertThat(fixture.decodeText(null, event.formatted("u", 40)))
+        .isEqualTo("UPDATE_AFTER 1|" + expectedVersion);
+    assertThat(fixture.decodeText(null, event.formatted("d", 40)))
+        .isEqualTo("DELETE 1|" + expectedVersion);
+    assertThat(fixture.decodeText(null, event.formatted("r", 45)))
+        .as("a later snapshot, whose clock is behind")
+        .isEqualTo("INSERT 1|" + (hasVersions ? 50 : 45));
+    assertThat(fixture.decodeText(null, event.formatted("c", 60))).isEqualTo("INSERT 1|60");
+    assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
+  }
+
+  /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */
+  @ParameterizedTest
+  @CsvSource({"true, -1, 50", "true, 1, 40", "true, 2, 50", "false, -1, 40"})
+  void raisesAnInsertAboveADeleteThatNoTombstoneFollows(
+      boolean hasVersions, long tombstoneOffset, long expectedVersion) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
+    fixture.setOffset(0).decodeText("{'id':1}", formatEvent("d", 50));
+    if (tombstoneOffset >= 0) {
+      fixture.setOffset(tombstoneOffset).decodeText("{'id':1}", null);
+    }
+
+    assertThat(fixture.setOffset(3).decodeText("{'id':1}", formatEvent("c", 40)))
+        .isEqualTo("INSERT 1|" + expectedVersion);
+    assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
+  }
+
+  @Test
+  void ordersAWaitingInsertAfterADeleteIfKeysCanBeInSeveralPartitions() {
+    DecoderFixture fixture = readSnapshotWithOtherKey(/* appliesDeletes= */ false);
+    assertThat(fixture.decodeText(null, formatEvent("d", 70))).isEqualTo("DELETE 1|70");
+
+    String result = fixture.decodeText(null, formatEvent("c", 60));
+
+    ExpectedFailure.assertFailsWith(
+        "INSERT 1|60", () -> assertThat(result).matches("INSERT 1\\|7\\d|rejected.*"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 50, 50", "false, null, 40"})
+  void givesAnIncrementalSnapshotThePositionOfTheLastCommit(
+      boolean hasVersions, String snapshotVersion, long laterVersion) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
+
+    assertThat(
+            fixture.decodeText(
+                null,
+                "{'op':'r','after':{'id':1},'source':{'lsn':null,'sequence':'[\\'50\\',null]'}}"))
+        .isEqualTo("INSERT 1|" + snapshotVersion);
+    assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
+    assertThat(fixture.decodeText(null, formatEvent("u", 40)))
+        .isEqualTo("UPDATE_AFTER 1|" + laterVersion);
+  }
+
+  /** The sink's version is lsn, by which the delete follows the snapshot. */
+  @Test
+  void appliesADeleteThatOverlapsTheSnapshotOnlyInItsTime() {
+    DecoderFixture fixture =
+        new DecoderFixture(
+                "id int64", "lsn int64 $event.source.lsn", "ts int64 $event.source.ts_ms")
+            .setOption("envelope", "debezium");
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
+    fixture.decodeText(null, "{'op':'r','after':{'id':1},'source':{'lsn':50,'ts_ms':9}}");
+
+    String result =
+        fixture.decodeText(null, "{'op':'d','before':{'id':1},'source':{'lsn':60,'ts_ms':8}}");
+
+    ExpectedFailure.assertFailsWith(
+        "debezium.overlapping_deletes", () -> assertThat(result).startsWith("DELETE"));
+  }
+
+  private static String formatEvent(String operation, long lsn) {
+    return "{'op':'%s','before':{'id':1},'after':{'id':1},'source':{'lsn':%d}}"
+        .formatted(operation, lsn);
+  }
+
+  @Test
+  void ordersTheDeleteOfAChangedPrimaryKeyBeforeItsInsert() {
+    DecoderFixture fixture =
+        createEventFixture("lsn int64 $event.source.lsn").setOption("debezium.full_before", "true");
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
+    String event = "{'op':'d','before':{'id':1},'source':{'lsn':50}}";
+
+    assertThat(fixture.decodeText(null, event)).isEqualTo("DELETE 1|50");
+    assertThat(fixture.setHeaderName("__debezium.newkey").decodeText(null, event))
+        .isEqualTo("DELETE 1|49");
+  }
+
+  /** A raised delete would win against the key's later insert in another partition. */
+  @Test
+  void stopsAtAnOverlappingDeleteWhoseKeyMayBeInSeveralPartitions() {
+    DecoderFixture fixture = readSnapshotWithOtherKey(/* appliesDeletes= */ false);
+    String event = "{'op':'%s','before':{'id':1},'after':{'id':%d},'source':{'lsn':%d}}";
+
+    assertThat(fixture.decodeText(null, event.formatted("u", 1, 40)))
+        .isEqualTo("UPDATE_AFTER 1|50");
+    assertThat(fixture.decodeText(null, event.formatted("u", 2, 41)))
+        .contains("debezium.overlapping_deletes");
+    String error = fixture.decodeText(null, event.formatted("d", 1, 42));
+    assertThat(error).contains("debezium.overlapping_deletes");
+    assertThat(DebeziumOptions.isRequestedBy(error)).isTrue();
+    assertThat(fixture.decodeText(null, event.formatted("d", 1, 50))).isEqualTo("DELETE 1|50");
+  }
+
+  @Test
+  void appliesAnOverlappingDeleteOfASnapshotRowOnRequest() {
+    assertThat(
+            readSnapshotWithOtherKey(/* appliesDeletes= */ true)
+                .decodeText(null, "{'op':'d','before':{'id':1},'source':{'lsn':40}}"))
+        .isEqualTo("DELETE 1|50");
+  }
+
+  private static DecoderFixture readSnapshotWithOtherKey(boolean appliesDeletes) {
+    DecoderFixture fixture =
+        createEventFixture("lsn int64 $event.source.lsn")
+            .setOption("debezium.full_before", "true")
+            .setOption("debezium.overlapping_deletes", Boolean.toString(appliesDeletes));
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
+    assertThat(fixture.decodeText(null, "{'op':'r','after':{'id':1},'source':{'lsn':50}}"))
+        .isEqualTo("INSERT 1|50");
+    return fixture;
+  }
+
+  private static DecoderFixture createEventFixture(String column) {
+    return new DecoderFixture("id int64", column).setOption("envelope", "debezium");
+  }
+}
