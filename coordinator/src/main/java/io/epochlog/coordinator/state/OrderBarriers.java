@@ -15,6 +15,7 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +49,7 @@ public final class OrderBarriers {
     // A vnode that is not verified may still rewind as far as its released point.
     long heldEpoch =
         sink.getClaims().isVerified(vnodes)
-            ? sink.getTruncatedEpoch(vnodes).value()
+            ? getAwaitedEpoch(sink, vnodes)
             : sink.getReleasedEpoch(vnodes).value();
     return barriers.stream().filter(epoch -> epoch > heldEpoch).findFirst().orElse(headEpoch);
   }
@@ -241,5 +242,20 @@ public final class OrderBarriers {
    */
   private static boolean mayApplyOutdatedDelete(SinkSpec sink) {
     return KeyOrderChecks.hasVersionColumn(sink);
+  }
+
+  /**
+   * A vnode at the end of a replayed version moves only after the others have reached theirs. If
+   * that end precedes a barrier and another follows it, the sink has passed that barrier before.
+   */
+  private static long getAwaitedEpoch(SinkState sink, VnodeRange vnodes) {
+    IntStream replaying =
+        sink.getSpec().getShardCount() > 1
+            ? IntStream.empty()
+            : sink.getOptionHistory().streamReplayingVnodes(vnodes);
+    return replaying
+        .mapToLong(vnode -> sink.getTruncatedEpoch(new VnodeRange(vnode, vnode + 1)).value())
+        .min()
+        .orElseGet(() -> sink.getTruncatedEpoch(vnodes).value());
   }
 }

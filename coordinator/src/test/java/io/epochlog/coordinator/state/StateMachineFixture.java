@@ -47,16 +47,16 @@ abstract class StateMachineFixture {
   static final String LOG_ID = new UUID(0, 1).toString();
   static final String SINK_ID = new UUID(0, 2).toString();
   static final String SECOND_SINK_ID = new UUID(0, 3).toString();
-  private static final VnodeRangeMessage VNODES = VnodeRanges.toMessage(new VnodeRange(0, 1));
-  private static final ActorGroup GROUP =
-      ActorGroup.newBuilder()
-          .setWorker(WorkerIdentity.newBuilder().setNodeId("worker-0"))
-          .addActors(Actor.newBuilder().setVnodes(VNODES))
-          .build();
   private static final List<String> NODE_IDS = List.of("blob-0", "blob-1", "blob-2");
   static final int ROWS_PER_EPOCH = 10;
   static final int BYTES_PER_EPOCH = 700;
 
+  private final VnodeRangeMessage vnodes = VnodeRanges.toMessage(new VnodeRange(0, getVnodeCount()));
+  private final ActorGroup group =
+      ActorGroup.newBuilder()
+          .setWorker(WorkerIdentity.newBuilder().setNodeId("worker-0"))
+          .addActors(Actor.newBuilder().setVnodes(vnodes))
+          .build();
   final MetadataStateMachine machine = new MetadataStateMachine();
   long blobId;
 
@@ -74,7 +74,7 @@ abstract class StateMachineFixture {
             .setSource(SourceSpec.getDefaultInstance())
             .setName("job")
             .setParallelism(1)
-            .setVnodeCount(1)
+            .setVnodeCount(getVnodeCount())
             .setCheckpointIntervalMs(1000)
             .setBacklogCapBytes(1 << 30);
     applyCommand(
@@ -86,6 +86,11 @@ abstract class StateMachineFixture {
                     .addSplitIds("split")
                     .addSinks(createSink(SINK_ID))));
     startWriters();
+  }
+
+  /** The checkpoints and truncations of this class cover only vnode 0. */
+  int getVnodeCount() {
+    return 1;
   }
 
   FeatureLevel getInitialFeatureLevel() {
@@ -115,7 +120,7 @@ abstract class StateMachineFixture {
   void startWriters() {
     long generation = getLog().getWriters().getGeneration().value() + 1;
     Plan.Builder plan =
-        Plan.newBuilder().addGroups(GROUP).setSplitCount(getLog().getSplits().getSplitCount());
+        Plan.newBuilder().addGroups(group).setSplitCount(getLog().getSplits().getSplitCount());
     applyCommand(
         Command.newBuilder()
             .setStartGeneration(
@@ -127,7 +132,7 @@ abstract class StateMachineFixture {
         AllocateBlobs.newBuilder()
             .setLogId(LOG_ID)
             .setGeneration(generation)
-            .setVnodes(VNODES)
+            .setVnodes(vnodes)
             .addReplicaSets(ReplicaSet.newBuilder().addAllNodeIds(NODE_IDS));
     blobId = applyCommand(Command.newBuilder().setAllocateBlobs(allocation)).getBlobIds(0);
   }
@@ -165,8 +170,8 @@ abstract class StateMachineFixture {
         .addReports(
             ReportPhaseRequest.newBuilder()
                 .setPhase(phase)
-                .setWorker(GROUP.getWorker())
-                .addAllActors(GROUP.getActorsList())
+                .setWorker(group.getWorker())
+                .addAllActors(group.getActorsList())
                 .setSegment(segment));
   }
 
@@ -181,7 +186,7 @@ abstract class StateMachineFixture {
         .setSinkId(sinkId)
         .setPoints(
             TruncationPoints.newBuilder()
-                .setVnodes(VNODES)
+                .setVnodes(vnodes)
                 .addEpochs(getLog().getCommittedEpoch().value())
                 .addNextSequences(saved.getSequence(0))
                 .addStoredBytes(saved.getStoredBytes(0)));
@@ -220,7 +225,7 @@ abstract class StateMachineFixture {
             .setElapsedMs(seconds * 1000L);
     if (isUp) {
       step.addConfirmationsBuilder()
-          .setVnodes(VNODES)
+          .setVnodes(vnodes)
           .setTimeMs(getSink().getRetention().getTimeMillis());
     }
     return step;

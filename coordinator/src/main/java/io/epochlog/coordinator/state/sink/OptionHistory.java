@@ -142,6 +142,13 @@ public final class OptionHistory {
     }
   }
 
+  /** Returns the vnodes that are before their end in the version that {@code shard} replays. */
+  public IntStream streamReplayingVnodes(VnodeRange shard) {
+    return findReplayedVersion(shard).stream()
+        .flatMapToInt(version -> version.replayingVnodes.stream())
+        .filter(shard::contains);
+  }
+
   /** Returns the version that {@code shard} replays, if any. */
   Optional<FormerOptionsRecord> findReplayedRecord(VnodeRange shard) {
     return findReplayedVersion(shard).map(Version::toRecord);
