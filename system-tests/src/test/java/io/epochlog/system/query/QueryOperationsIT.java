@@ -109,6 +109,27 @@ class QueryOperationsIT {
   }
 
   @Test
+  void keepsASumOfZeroAfterAReplacementThatSelectsNoCount() throws Exception {
+    String query = "SELECT card, count(amount), sum(amount) FROM log GROUP BY 1";
+    String replacement = formatSink("sums", query.replace("count(amount), ", ""));
+    submitJob(formatSink("sums", query));
+    try (EventWriter writer = new EventWriter(cluster)) {
+      writer.writeEpoch(List.of(createRow(Operation.INSERT, "a", 0L)));
+      waitForOutcome("sums", 1);
+      String file = writeFile(replacement);
+      cluster.runCommand("sink", "add", JOB_NAME, file, "--replace", "sums", "--discard-retained");
+      cluster.runCommand("sink", "update", JOB_NAME, file);
+      writer.writeEpoch(
+          List.of(createRow(Operation.INSERT, "a", null), createRow(Operation.INSERT, "b", null)));
+    }
+
+    Awaitility.await()
+        .atMost(TIMEOUT)
+        .until(() -> queryRows("card, _row_count", "sums").equals(List.of("(a,2)", "(b,1)")));
+    assertThat(queryRows("card, sum", "sums")).containsExactly("(a,0)", "(b,)");
+  }
+
+  @Test
   void deletesKeyThatFailsTheFilterAtTheVersionOfItsRow() throws Exception {
     submitJob(
         formatSink(
