@@ -55,3 +55,7 @@ A writer that has left nothing readable that names its table cannot be told from
 - It is below level 0.4, and so is the other sink, which starts on the same empty table or runs on a worker of 0.3.0. The input of such a writer is also unknown to a running sink that gains input.
 
 A stop at all such progress would also stop upgraded jobs, and every role of a database whose administrator creates the progress tables.
+
+The expected failure is `PostgresOwnershipTest.stopsAtAnUnpublishedWriterWhosePrivilegeWasRevoked`. Its other case is a role whose sink wrote another table, and then lost its privilege there. The new sink sees the same in both: an unreadable progress table without a comment, and a role without privileges.
+
+A dropped progress table leaves nothing either, if the table has no `_vnode` and its writer did not own it. The database is then equal to one whose owner has loaded the same rows from a file, where a new job must start. A marker in a further table of the sink's role, which was not built, would be dropped in the same cleanup. The expected failure is `PostgresOwnershipTest.stopsAtATableOfAnotherOwnerWhoseProgressTableWasDropped`.

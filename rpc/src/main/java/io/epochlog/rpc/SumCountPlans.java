@@ -25,7 +25,8 @@ public final class SumCountPlans {
     if (next.getConnector().hasQuery()) {
       continued
           .getConnectorBuilder()
-          .setQuery(continueCounts(former.getConnector().getQuery(), next.getConnector().getQuery()));
+          .setQuery(
+              continueCounts(former.getConnector().getQuery(), next.getConnector().getQuery()));
     }
     return continued.build();
   }
@@ -33,7 +34,9 @@ public final class SumCountPlans {
   /** Returns {@code next} with the counts that {@code former} has for the sums of equal names. */
   public static QueryPlan continueCounts(QueryPlan former, QueryPlan next) {
     QueryPlan.Builder plan = next.toBuilder().clearColumns();
-    next.getColumnsList().stream().filter(column -> !column.getInternal()).forEach(plan::addColumns);
+    next.getColumnsList().stream()
+        .filter(column -> !column.getInternal())
+        .forEach(plan::addColumns);
     for (int sumIndex = 0; sumIndex < next.getColumnsCount(); sumIndex++) {
       QueryColumn sum = next.getColumns(sumIndex);
       if (sum.hasSumCounts()) {

@@ -120,6 +120,28 @@ public abstract class SqlGroupingContract {
         "0.75 second", () -> assertThat(group).isEqualTo("0.25 second"));
   }
 
+  @Test
+  void removesTheValueOfARetractedRowFromLast() throws Exception {
+    commitRow(0, 1, "a", 0.5, "first");
+    commitRow(0, 2, "a", 0.25, "second");
+
+    commitRetraction(0.25, "second");
+
+    String group = readGroup();
+    ExpectedFailure.assertFailsWith(
+        "but was: \"0.5 second\"",
+        () -> assertThat(group.replace("0.50", "0.5")).isEqualTo("0.5 first"));
+  }
+
+  private void commitRetraction(double value, String note) throws SinkException {
+    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(0, 1));
+    try (SinkDriver driver =
+        createDriver(createOptions(/* isKeyNullable= */ false, Aggregate.LAST), claim)) {
+      driver.claimVnodes();
+      driver.setEpoch(3).addChange(Operation.DELETE, 0, "a", value, note).commitRows();
+    }
+  }
+
   /** Makes {@link #openConnection} reach a database that is not UTF-8, and returns its options. */
   protected abstract ConnectorOptions createDatabaseInOtherEncoding() throws SQLException;
 

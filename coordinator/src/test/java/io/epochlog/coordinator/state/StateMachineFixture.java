@@ -51,7 +51,8 @@ abstract class StateMachineFixture {
   static final int ROWS_PER_EPOCH = 10;
   static final int BYTES_PER_EPOCH = 700;
 
-  private final VnodeRangeMessage vnodes = VnodeRanges.toMessage(new VnodeRange(0, getVnodeCount()));
+  private final VnodeRangeMessage vnodes =
+      VnodeRanges.toMessage(new VnodeRange(0, getVnodeCount()));
   private final ActorGroup group =
       ActorGroup.newBuilder()
           .setWorker(WorkerIdentity.newBuilder().setNodeId("worker-0"))
