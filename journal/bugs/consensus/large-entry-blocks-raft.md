@@ -10,7 +10,9 @@
 
 **Cost.** A follower that was frozen or cut off also gets small segments, until its connection ends.
 
-**Open.** Detecting the silence takes up to about 5 s, for each new leader. Other connections have no fallback, so a member that restarts during the fault may not complete its TLS handshakes.
+**Open.** Detecting the silence takes up to about 5 s, for each new leader. Workers and clients have no fallback, because a frozen peer would leave their data connections with small segments.
+
+**A restart during the fault.** An independent model tester of the core showed that a restarted member never joined, and that a second restart stopped the cluster: the first TLS message has 1,410 bytes, and only replication had the fallback. Now every connection between members has it, except those of the padded reports, which detect such links. In one run on a loaded machine, the follower joined after 19 s. `SegmentFallbackTest` fails without the change.
 
 **Way on.** Correct the MTU, or let the kernel search for it. With `net.ipv4.tcp_mtu_probing=1` on the coordinators, the same run had a longest checkpoint of 4.5 s and a median of 17 ms. Each case ran once.
 

@@ -101,6 +101,8 @@ public final class GroupMonitor {
       CpuMeter cpu,
       Duration electionTimeout) {
     Endpoint endpoint = runtime.createEndpoint("raft-reports");
+    // The reports are small, but the TLS handshake is not.
+    endpoint.enableSmallSegmentFallback();
     this.engine = engine;
     membership = context.membership();
     voteGuard = context.voteGuard();

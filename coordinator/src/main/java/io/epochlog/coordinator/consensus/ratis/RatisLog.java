@@ -113,6 +113,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     RaftDirectory directory = new RaftDirectory(membership, dataDirectory);
     SnapshotStore snapshots = directory.getSnapshots();
     context = MemberContext.create(membership, runtime, loop);
+    endpoint.enableSmallSegmentFallback();
     peers = new PeerClient(context, endpoint);
     monitor =
         new GroupMonitor(
