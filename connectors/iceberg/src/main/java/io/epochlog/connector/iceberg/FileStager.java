@@ -41,6 +41,11 @@ import org.slf4j.LoggerFactory;
  * which overflows to a {@link PartitionSpill}.
  */
 final class FileStager {
+  /**
+   * A table bucket accepts only Iceberg's pattern of names. Iceberg itself writes no leading zero.
+   */
+  static final String MANIFEST_SUFFIX = "-m00.avro";
+
   private static final Logger LOG = LoggerFactory.getLogger(FileStager.class);
 
   /** A full buffer with less than this for each partition goes to the spill file. */
@@ -81,7 +86,7 @@ final class FileStager {
       Runnable progressListener) {
     this.progressListener = progressListener;
     TableOperations operations = ((HasTableOperations) liveTable).operations();
-    manifestLocation = operations.metadataFileLocation("staged-" + UUID.randomUUID() + ".avro");
+    manifestLocation = operations.metadataFileLocation(UUID.randomUUID() + MANIFEST_SUFFIX);
     table =
         new BaseTable(
             new StaticTableOperations(

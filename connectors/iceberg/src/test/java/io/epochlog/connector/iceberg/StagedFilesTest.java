@@ -49,6 +49,9 @@ class StagedFilesTest {
     }
     byte[] description = stageRows(driver);
     assertThat(description.length).isLessThan(8 << 10);
+    assertThat(StagedFiles.decodeDescription(description).manifest().path())
+        .as("a name that a table bucket accepts")
+        .matches(".*/metadata/[0-9a-f-]{36}-m\\d+\\.avro");
 
     commitDescription(driver, description, 20);
 
@@ -62,7 +65,7 @@ class StagedFilesTest {
     // This call follows the deletion on the connection's catalog thread.
     getTableConnection(driver).readProgress();
     assertThat(Path.of(fixture.loadTable().location(), "metadata").toFile().list())
-        .noneMatch(name -> name.startsWith("staged-"));
+        .noneMatch(name -> name.endsWith(FileStager.MANIFEST_SUFFIX));
   }
 
   @Test
