@@ -6,6 +6,8 @@
 
 **Fix.** Both modes record it. A replacement with another `progress_topic` uses the new partitions, at a time that the operator chooses.
 
+**At the upgrade.** An independent model tester read that the fix itself moves keys if an earlier `upsert` sink has left a smaller count in the progress topic, which an `append` sink of 0.4.0 ignored. A test confirmed it: 1 partition was used instead of 4. An `append` sink whose own or whose predecessor's progress only 0.4.0 has written now records the present count under a second key, which applies to that mode.
+
 **Cost.** Added partitions stay empty until that replacement.
 
-**Test.** `KafkaSinkTest.keepsEachKeyInItsPartitionAfterAnIncrease`
+**Test.** `KafkaSinkTest.keepsEachKeyInItsPartitionAfterAnIncrease`, `KafkaSinkFaultTest.keepsThePartitionCountOfAnAppendSinkOfTheEarlierRelease`

@@ -12,8 +12,10 @@
 | A header on the target's records | Consumers would see it, and compaction can remove its record. |
 | A second copy of the progress in a consumer group | It needs a permission that existing users lack. |
 
-**Limits.** Kafka forgets a transactional id after 7 days. Connections of 0.4.0 are not recognized.
+**Forgotten ids.** Kafka forgets a transactional id after 7 days, and the check then passed. It now also takes the producer id from the batch of the last surviving progress record.
+
+**Limits.** If every record of a connection is lost and its id is forgotten, the target has committed batches of an unknown producer. So has a target that another application wrote 7 days ago, or another sink task whose records the cleaner has removed from the progress topic. A stop would refuse those after every long pause with a broker restart. Expected failure: `stopsAtALossWhoseEvidenceHasExpired`. Connections of 0.4.0 are not recognized.
 
 **Cost.** One more `ListOffsets` call and 12 bytes for each partition in each commit. After a change of leader, a claim reads what others have written since its last commit; an idle connection therefore commits again after 100,000 offsets. Not measured.
 
-**Test.** `KafkaSinkFaultTest.stopsOnlyIfARestartHasLostCommittedRecords`
+**Test.** `KafkaSinkFaultTest.stopsOnlyIfARestartHasLostCommittedRecords`, `stopsAtALossWhoseEvidenceHasExpired`

@@ -13,7 +13,7 @@
 | `UPDATE_BEFORE` of key 1, the checkpoint, and no further row of that key, as after a key change or a `HAVING` | A tombstone |
 | `UPDATE_BEFORE` of key 1, the checkpoint, and `UPDATE_AFTER` of key 1 in any later epoch | No tombstone |
 
-The writer has seen the same calls in both, so the requirement that makes it refuse such a cut for `upsert` would also refuse the first log, which this mode documents. Holding the key for one epoch would be a time window, and would keep the tombstone from an idle job. Neither was built.
+The writer has seen the same calls in both, so the requirement that makes it refuse such a cut for `upsert` would also refuse the first log, which this mode documents. Holding the key for one epoch would be a time window, and would keep the tombstone from an idle job. The requirement was tried on real processes. It refused the divided update, and also a checkpoint with a whole key change, which the present code delivers as a record and a tombstone. So it would stop running jobs at their next key change, and was dropped. The time window was not built.
 
 **Cost.** 1 MiB more for each connection, and a copy of each key and value. The tombstone of a changed key now ends its transaction. Not measured.
 

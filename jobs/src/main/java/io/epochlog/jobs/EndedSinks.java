@@ -68,8 +68,7 @@ public record EndedSinks(
   void removeSinks(Predicate<String> isEnded, Runnable removal) {
     JobStatus job = admin.getJobStatus(jobName);
     removal.run();
-    fenceShards(listEndedShards(job, isEnded))
-        .forEach(failure -> warningPrinter.accept("Warning: " + failure));
+    tryFences(listEndedShards(job, isEnded));
   }
 
   /** Is {@link #removeSinks}, but succeeds only once no commit of those sinks can arrive. */
@@ -94,10 +93,12 @@ public record EndedSinks(
       pausedNames.forEach(name -> setPaused(name, false));
       throw e;
     }
-    requireFences(
+    List<Shard> unsettled =
         listEndedShards(job, isEnded).stream()
             .filter(shard -> !settledKeys.contains(shard.getKey()))
-            .toList());
+            .toList();
+    tryFences(unsettled.stream().filter(shard -> !shard.sink().canFenceReaders()).toList());
+    requireFences(unsettled.stream().filter(shard -> shard.sink().canFenceReaders()).toList());
   }
 
   /** Fences the ended sinks of the newest job of this name that has any. */
@@ -208,6 +209,13 @@ public record EndedSinks(
       }
     }
     return shards;
+  }
+
+  private void tryFences(List<Shard> shards) {
+    for (String failure : fenceShards(shards)) {
+      warningPrinter.accept(
+          "Warning: %s. To try again, run: epochlog sink fence %s".formatted(failure, jobName));
+    }
   }
 
   private void requireFences(List<Shard> shards) {

@@ -20,8 +20,8 @@ public interface SinkLifecycle {
   default void prepareForRestore(int shardIndex) throws SinkException {}
 
   /**
-   * Returns whether the sink implements {@link #fenceReaders}. The command line then calls {@link
-   * TargetChecks#checkAccess} before it discards the sink's undelivered rows.
+   * Returns whether the sink's undelivered rows may be discarded only if {@link #fenceReaders}
+   * succeeds. The command line then calls {@link TargetChecks#checkAccess} first.
    */
   default boolean canFenceReaders() {
     return false;

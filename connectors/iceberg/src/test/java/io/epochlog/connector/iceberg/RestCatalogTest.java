@@ -271,6 +271,7 @@ class RestCatalogTest extends IcebergContract {
 
   /** Leaves out the manifests that sink tasks stage, which a commit only reads. */
   private static Set<String> listCommitFiles(Path metadataDirectory) {
-    return Set.of(metadataDirectory.toFile().list((_, name) -> !name.endsWith(FileStager.MANIFEST_SUFFIX)));
+    return Set.of(
+        metadataDirectory.toFile().list((_, name) -> !name.endsWith(FileStager.MANIFEST_SUFFIX)));
   }
 }

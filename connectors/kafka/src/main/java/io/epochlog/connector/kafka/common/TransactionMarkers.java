@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -122,6 +123,15 @@ public final class TransactionMarkers implements AutoCloseable {
   public Optional<TransactionResult> findResult(
       TopicPartition partition, long offset, Runnable onFetch)
       throws IOException, ExecutionException, InterruptedException {
+    OptionalLong producerId = findProducerId(partition, offset, onFetch);
+    return producerId.isEmpty()
+        ? Optional.empty()
+        : findMarker(partition, producerId.getAsLong(), offset, onFetch);
+  }
+
+  /** Returns the producer of the transaction that has {@code offset}, if the partition shows it. */
+  public OptionalLong findProducerId(TopicPartition partition, long offset, Runnable onFetch)
+      throws IOException, ExecutionException, InterruptedException {
     AtomicLong producerId = new AtomicLong(RecordBatch.NO_PRODUCER_ID);
     scanBatches(
         partition,
@@ -134,8 +144,8 @@ public final class TransactionMarkers implements AutoCloseable {
           return false;
         });
     return producerId.get() == RecordBatch.NO_PRODUCER_ID
-        ? Optional.empty()
-        : findMarker(partition, producerId.get(), offset, onFetch);
+        ? OptionalLong.empty()
+        : OptionalLong.of(producerId.get());
   }
 
   /**

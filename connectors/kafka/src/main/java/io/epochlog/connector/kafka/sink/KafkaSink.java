@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.sink;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryDemand;
+import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -10,16 +11,14 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.core.id.SinkId;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /** Writes each row as one record, exactly once for {@code read_committed} consumers. */
 record KafkaSink(KafkaSinkOptions options, TransactionTimeout transactionTimeout) implements Sink {
@@ -91,16 +90,35 @@ record KafkaSink(KafkaSinkOptions options, TransactionTimeout transactionTimeout
     Set<SinkId> sinkIds = new HashSet<>();
     for (String name : progressTopics) {
       if (target.isPresent() && topics.findTopic(name).isPresent()) {
-        KafkaConsumer<String, byte[]> consumer =
-            clients.createConsumer(IsolationLevel.READ_UNCOMMITTED);
-        TopicPartition partition = new TopicPartition(name, 0);
-        long endOffset = Collections.max(consumer.endOffsets(List.of(partition)).values());
         sinkIds.addAll(
-            ProgressRecords.readRecords(clients, consumer, partition, endOffset)
+            ProgressRecords.readAllRecords(clients, new TopicPartition(name, 0))
                 .listCommittedSinkIds(target.get().topicId()));
       }
     }
     return sinkIds;
+  }
+
+  /** No later claim would write a marker that Kafka has omitted of the last transactions. */
+  @Override
+  public void fenceReaders(PredecessorSink ended, int shardIndex) throws SinkException {
+    try (SinkClients clients = new SinkClients(options)) {
+      clients.runCall(() -> endTransactions(clients, ended.sinkId()));
+    }
+  }
+
+  private void endTransactions(SinkClients clients, SinkId sinkId)
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    SinkTopics topics = new SinkTopics(options, clients.createAdmin());
+    Optional<Uuid> targetId = topics.findTopic(options.topic()).map(TopicDescription::topicId);
+    if (targetId.isEmpty() || topics.findTopic(options.progressTopic()).isEmpty()) {
+      return;
+    }
+    ProgressRecords records =
+        ProgressRecords.readAllRecords(clients, topics.getProgressPartition());
+    List<ClaimRecord> claims =
+        records.listClaims().stream().filter(claim -> claim.sinkId().equals(sinkId)).toList();
+    var open = new ProducerFencing(topics, clients).fenceProducers(claims, records, targetId.get());
+    MarkerRepair.endTransactions(topics, clients, targetId.get(), claims, open);
   }
 
   @Override

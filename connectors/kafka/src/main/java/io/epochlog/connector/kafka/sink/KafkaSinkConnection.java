@@ -112,7 +112,8 @@ final class KafkaSinkConnection implements SinkConnection {
             .toList());
     new LostCommitCheck(topics, clients, record, positions.getCheckedEnds())
         .checkCommits(stored, target.topicId());
-    int partitionCount = progressTopic.fixPartitionCount(stored, target.partitions().size());
+    int partitionCount =
+        progressTopic.fixPartitionCount(stored, target.partitions().size(), listAppendSinkIds());
     Map<Integer, VnodeProgress> storedProgress =
         stored.getProgress(target.topicId(), claim.sinkId());
     initial.forEach(entry -> progress.add(storedProgress.getOrDefault(entry.vnode(), entry)));
@@ -124,6 +125,19 @@ final class KafkaSinkConnection implements SinkConnection {
         progressTopic,
         positions,
         new RecordWriter(options.topic(), encoders, timed.producer(), partitionCount));
+  }
+
+  /** Returns none in mode upsert. A sink that this one continues has placed the same keys. */
+  private List<SinkId> listAppendSinkIds() {
+    if (options.mode() != KafkaSinkOptions.Mode.APPEND) {
+      return List.of();
+    }
+    List<SinkId> sinkIds = new ArrayList<>(List.of(claim.sinkId()));
+    claim.predecessors().stream()
+        .limit(1)
+        .filter(sink -> sink.options().getEnum("mode", options.mode()) == options.mode())
+        .forEach(sink -> sinkIds.add(sink.sinkId()));
+    return sinkIds;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
@@ -41,14 +42,13 @@ record LostCommitCheck(
     Map<Integer, ProgressRecords.Entry> entriesByVnode =
         stored.findPositionsEntries(targetId, claim);
     int progressEpoch = stored.getLeaderEpoch();
-    try (TransactionMarkers markers =
-        new TransactionMarkers(topics.options().client(), topics.admin(), clients.getTimeout())) {
+    try (TransactionMarkers markers = topics.openMarkers()) {
       for (ProgressRecords.Entry entry : Set.copyOf(entriesByVnode.values())) {
         PositionsRecord record = PositionsRecord.decodeValue(entry.value());
         checkMarkers(markers, record);
         if (entry.leaderEpoch() != progressEpoch) {
           checkLaterRecords(
-              markers, record, Maps.filterValues(entriesByVnode, entry::equals).keySet());
+              markers, entry, Maps.filterValues(entriesByVnode, entry::equals).keySet());
         }
       }
     }
@@ -71,10 +71,11 @@ record LostCommitCheck(
     }
   }
 
-  /** Fails if a connection with one of {@code vnodes} has committed after {@code record}. */
+  /** Fails if a connection with one of {@code vnodes} has committed after {@code entry}. */
   private void checkLaterRecords(
-      TransactionMarkers markers, PositionsRecord record, Set<Integer> vnodes)
+      TransactionMarkers markers, ProgressRecords.Entry entry, Set<Integer> vnodes)
       throws IOException, ExecutionException, InterruptedException, SinkException {
+    PositionsRecord record = PositionsRecord.decodeValue(entry.value());
     Table<Long, Integer, LastTransaction> transactions = HashBasedTable.create();
     for (var start :
         topics
@@ -91,6 +92,12 @@ record LostCommitCheck(
     }
     if (transactions.isEmpty()) {
       return;
+    }
+    // Kafka may have forgotten the transactional id of the connection that has written the entry.
+    OptionalLong writerId =
+        markers.findProducerId(topics.getProgressPartition(), entry.offset(), this::reportStep);
+    if (writerId.isPresent() && transactions.containsRow(writerId.getAsLong())) {
+      rejectTransactions(transactions.row(writerId.getAsLong()));
     }
     for (TransactionListing producer : listProducers(transactions.rowKeySet())) {
       Optional<VnodeRange> range =

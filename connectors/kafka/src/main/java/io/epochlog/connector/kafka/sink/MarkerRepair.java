@@ -1,9 +1,11 @@
 package io.epochlog.connector.kafka.sink;
 
+import com.google.common.collect.Table;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.kafka.common.TransactionMarkers;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -26,8 +28,30 @@ record MarkerRepair(
     TransactionMarkers markers,
     Uuid targetId,
     ProgressRecords records) {
-  /** Ends the transaction of {@code claim} in each of {@code openPartitions}. */
-  void endTransaction(ClaimRecord claim, Map<TopicPartition, ProducerState> openPartitions)
+  /** Ends the transactions that {@link ProducerFencing#fenceProducers} has found {@code open}. */
+  static void endTransactions(
+      SinkTopics topics,
+      SinkClients clients,
+      Uuid targetId,
+      List<ClaimRecord> claims,
+      Table<String, TopicPartition, ProducerState> open)
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    if (open.isEmpty()) {
+      return;
+    }
+    ProgressRecords records =
+        ProgressRecords.readAllRecords(clients, topics.getProgressPartition());
+    try (TransactionMarkers markers = topics.openMarkers()) {
+      MarkerRepair repair = new MarkerRepair(topics.options(), clients, markers, targetId, records);
+      for (ClaimRecord claim : claims) {
+        if (open.containsRow(claim.transactionalId())) {
+          repair.endTransaction(claim, open.row(claim.transactionalId()));
+        }
+      }
+    }
+  }
+
+  private void endTransaction(ClaimRecord claim, Map<TopicPartition, ProducerState> openPartitions)
       throws IOException, ExecutionException, InterruptedException, SinkException {
     Optional<TransactionResult> result =
         records.hasPositionRecords(claim) ? findResult(claim, openPartitions) : Optional.empty();
@@ -47,11 +71,11 @@ record MarkerRepair(
   private Optional<TransactionResult> findResult(
       ClaimRecord claim, Map<TopicPartition, ProducerState> openPartitions)
       throws IOException, ExecutionException, InterruptedException {
-    ProgressRecords.Entry entry = records.findPositionsEntry(targetId, claim);
-    PositionsRecord last = entry == null ? null : PositionsRecord.decodeValue(entry.value());
-    if (entry == null || last == null || !last.transactionalId().equals(claim.transactionalId())) {
+    ProgressRecords.Entry entry = records.findLastTransaction(targetId, claim);
+    if (entry == null) {
       return Optional.of(TransactionResult.ABORT);
     }
+    PositionsRecord last = PositionsRecord.decodeValue(entry.value());
     // An offset of the transaction of that record, in each partition that it has written.
     Map<TopicPartition, Long> offsets = new LinkedHashMap<>();
     offsets.put(new TopicPartition(options.progressTopic(), 0), entry.offset());

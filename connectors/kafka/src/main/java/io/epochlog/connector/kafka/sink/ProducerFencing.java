@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 
 /**
  * Ends the transactions of producers, and checks that both topics have their markers. Kafka omits
@@ -26,8 +27,10 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
    * Returns by transactional id the partitions that lack a marker. A fencing succeeds only after
    * the coordinator has written every marker that it is going to.
    */
-  Table<String, TopicPartition, ProducerState> fenceProducers(List<String> transactionalIds)
-      throws ExecutionException, InterruptedException, SinkException {
+  Table<String, TopicPartition, ProducerState> fenceProducers(
+      List<ClaimRecord> claims, ProgressRecords records, Uuid targetId)
+      throws IOException, ExecutionException, InterruptedException, SinkException {
+    List<String> transactionalIds = claims.stream().map(ClaimRecord::transactionalId).toList();
     // One call for several ids would back off exponentially between them, even after a success.
     List<KafkaFuture<Void>> results =
         transactionalIds.stream()
@@ -38,7 +41,9 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
       result.get();
     }
     clients.reportStep("checking the markers of its earlier transactions");
-    return findOpenTransactions(describeTransactions(transactionalIds), listPartitions());
+    Map<Long, String> idsByProducerId = readLastProducers(claims, records, targetId);
+    idsByProducerId.putAll(indexProducers(describeTransactions(transactionalIds)));
+    return findOpenTransactions(idsByProducerId, listPartitions());
   }
 
   /** Waits for the markers of the committed transaction of {@code transactionalId}. */
@@ -49,7 +54,7 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
     for (long delayMillis = 2; ; delayMillis = Math.min(2 * delayMillis, 500)) {
       Map<String, TransactionDescription> transactions =
           describeTransactions(List.of(transactionalId));
-      var open = findOpenTransactions(transactions, partitions);
+      var open = findOpenTransactions(indexProducers(transactions), partitions);
       if (open.isEmpty()) {
         return;
       }
@@ -72,15 +77,41 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
   private List<TopicPartition> listPartitions()
       throws ExecutionException, InterruptedException, SinkException {
     List<TopicPartition> partitions = new ArrayList<>(topics.listTargetPartitions());
-    partitions.add(new TopicPartition(topics.options().progressTopic(), 0));
+    partitions.add(topics.getProgressPartition());
     return partitions;
   }
 
-  private Table<String, TopicPartition, ProducerState> findOpenTransactions(
-      Map<String, TransactionDescription> transactions, List<TopicPartition> partitions)
-      throws ExecutionException, InterruptedException {
+  /** A transactional id that Kafka has forgotten gets another producer id at its fencing. */
+  private Map<Long, String> readLastProducers(
+      List<ClaimRecord> claims, ProgressRecords records, Uuid targetId)
+      throws IOException, ExecutionException, InterruptedException {
+    Map<Long, String> idsByProducerId = new HashMap<>();
+    try (TransactionMarkers markers = topics.openMarkers()) {
+      for (ClaimRecord claim : claims) {
+        ProgressRecords.Entry entry = records.findLastTransaction(targetId, claim);
+        if (entry != null) {
+          markers
+              .findProducerId(
+                  topics.getProgressPartition(),
+                  entry.offset(),
+                  () -> clients.reportStep("reading the producers of its earlier transactions"))
+              .ifPresent(producerId -> idsByProducerId.put(producerId, claim.transactionalId()));
+        }
+      }
+    }
+    return idsByProducerId;
+  }
+
+  private static Map<Long, String> indexProducers(
+      Map<String, TransactionDescription> transactions) {
     Map<Long, String> idsByProducerId = new HashMap<>();
     transactions.forEach((id, transaction) -> idsByProducerId.put(transaction.producerId(), id));
+    return idsByProducerId;
+  }
+
+  private Table<String, TopicPartition, ProducerState> findOpenTransactions(
+      Map<Long, String> idsByProducerId, List<TopicPartition> partitions)
+      throws ExecutionException, InterruptedException {
     Table<String, TopicPartition, ProducerState> open = HashBasedTable.create();
     for (var entry :
         TransactionMarkers.listOpenTransactions(topics.admin(), partitions).entries()) {

@@ -5,9 +5,11 @@ import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -80,6 +83,16 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
     return new ProgressRecords(entriesByKey);
   }
 
+  /** Includes the records of open and aborted transactions. */
+  static ProgressRecords readAllRecords(SinkClients clients, TopicPartition partition)
+      throws IOException {
+    try (KafkaConsumer<String, byte[]> consumer =
+        clients.createConsumer(IsolationLevel.READ_UNCOMMITTED)) {
+      long endOffset = Collections.max(consumer.endOffsets(List.of(partition)).values());
+      return readRecords(clients, consumer, partition, endOffset);
+    }
+  }
+
   static String formatProgressPrefix(Uuid targetId) {
     return "progress/%s/".formatted(targetId);
   }
@@ -90,6 +103,11 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
 
   static String formatPartitionCountPrefix(Uuid targetId) {
     return "partitions/%s/".formatted(targetId);
+  }
+
+  /** Such a count overrides the other for sinks in mode append. */
+  static String formatAppendCountPrefix(Uuid targetId) {
+    return "append-partitions/%s/".formatted(targetId);
   }
 
   static byte[] encodeProgress(List<VnodeProgress> progress) {
@@ -129,11 +147,15 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
     return entry != null && entry.value.length > 0;
   }
 
-  /**
-   * Returns the last {@link PositionsRecord} of any connection with the vnodes of {@code claim}.
-   */
-  @Nullable Entry findPositionsEntry(Uuid targetId, ClaimRecord claim) {
-    return entriesByKey.get(formatPositionsPrefix(targetId) + claim.formatRange());
+  /** Returns the last {@link PositionsRecord} of the vnodes, if {@code claim} has written it. */
+  @Nullable Entry findLastTransaction(Uuid targetId, ClaimRecord claim) {
+    Entry entry = entriesByKey.get(formatPositionsPrefix(targetId) + claim.formatRange());
+    return entry != null
+            && PositionsRecord.decodeValue(entry.value)
+                .transactionalId()
+                .equals(claim.transactionalId())
+        ? entry
+        : null;
   }
 
   /** Returns the newest {@link PositionsRecord} of each vnode of {@code claim} that has any. */
@@ -154,11 +176,15 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
     return entriesByKey.values().stream().mapToInt(Entry::leaderEpoch).max().orElse(-1);
   }
 
-  /** Returns the first partition count that any connection has recorded for the target. */
-  Optional<Integer> findPartitionCount(Uuid targetId) {
-    return streamEntries(formatPartitionCountPrefix(targetId))
-        .findFirst()
-        .map(entry -> Ints.fromByteArray(entry.value));
+  /** Returns the first partition count that any connection has recorded under the prefix. */
+  Optional<Integer> findPartitionCount(String keyPrefix) {
+    return streamEntries(keyPrefix).findFirst().map(entry -> Ints.fromByteArray(entry.value));
+  }
+
+  /** Returns whether the sink has progress, and only release 0.4.0 has written it. */
+  boolean hasOnlyEarlierProgress(Uuid targetId, SinkId sinkId) {
+    return !getProgress(targetId, sinkId).isEmpty()
+        && streamPositions(targetId, sinkId).findAny().isEmpty();
   }
 
   /** Returns the sinks that have committed rows. A claim alone stores epoch 0. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Table;
 import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.connector.kafka.common.TransactionMarkers;
 import io.epochlog.core.id.SinkId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -67,13 +66,11 @@ final class ProgressTopic {
   ProgressRecords claimVnodes(SinkTopics topics, List<SinkId> predecessorIds)
       throws IOException, ExecutionException, InterruptedException, SinkException {
     claimOffset = commitRecord(claim.formatKey(), new byte[] {ProgressRecords.CLAIM_VERSION});
+    ProgressRecords records =
+        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, claimOffset);
     List<ClaimRecord> claims =
-        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, claimOffset)
-            .listClaims()
-            .stream()
-            .filter(other -> !other.equals(claim))
-            .toList();
-    List<String> fencedIds = new ArrayList<>();
+        records.listClaims().stream().filter(other -> !other.equals(claim)).toList();
+    List<ClaimRecord> fenced = new ArrayList<>();
     for (ClaimRecord other : claims) {
       if (other.overlapsClaim(claim) && other.generation() > claim.generation()) {
         throw new SinkException(
@@ -82,35 +79,51 @@ final class ProgressTopic {
             null);
       }
       if (other.overlapsClaim(claim) || predecessorIds.contains(other.sinkId())) {
-        fencedIds.add(other.transactionalId());
+        fenced.add(other);
       }
     }
     Table<String, TopicPartition, ProducerState> open =
-        new ProducerFencing(topics, clients).fenceProducers(fencedIds);
+        new ProducerFencing(topics, clients).fenceProducers(fenced, records, targetId);
     // A claim that fails later must not add to the work of the next one.
     deleteClaims(
         claims.stream()
             .filter(other -> other.isSuperseded(claim, claims))
             .filter(other -> !open.containsRow(other.transactionalId()))
             .toList());
-    if (!open.isEmpty()) {
-      writeMissingMarkers(topics, claims, open);
-    }
+    MarkerRepair.endTransactions(topics, clients, targetId, fenced, open);
     return readCommittedRecords();
   }
 
-  /** Returns the first partition count that any connection has recorded for the target. */
-  int fixPartitionCount(ProgressRecords stored, int currentCount)
+  /**
+   * Returns the first partition count that any connection has recorded for the target. In mode
+   * append, release 0.4.0 has used the present count, whatever an upsert sink had recorded.
+   *
+   * @param appendSinkIds the sink and its predecessors in that mode, or none in mode upsert
+   */
+  int fixPartitionCount(ProgressRecords stored, int currentCount, List<SinkId> appendSinkIds)
+      throws IOException, ExecutionException, InterruptedException {
+    int commonCount =
+        findOrRecordCount(
+            stored, currentCount, ProgressRecords.formatPartitionCountPrefix(targetId));
+    String appendPrefix = ProgressRecords.formatAppendCountPrefix(targetId);
+    boolean hasAppendCount =
+        appendSinkIds.stream()
+            .anyMatch(
+                sinkId ->
+                    stored.findPartitionCount(appendPrefix).isPresent()
+                        || stored.hasOnlyEarlierProgress(targetId, sinkId));
+    return hasAppendCount ? findOrRecordCount(stored, currentCount, appendPrefix) : commonCount;
+  }
+
+  private int findOrRecordCount(ProgressRecords stored, int currentCount, String keyPrefix)
       throws IOException, ExecutionException, InterruptedException {
     ProgressRecords records = stored;
-    if (records.findPartitionCount(targetId).isEmpty()) {
-      commitRecord(
-          ProgressRecords.formatPartitionCountPrefix(targetId) + claim.transactionalId(),
-          Ints.toByteArray(currentCount));
+    if (records.findPartitionCount(keyPrefix).isEmpty()) {
+      commitRecord(keyPrefix + claim.transactionalId(), Ints.toByteArray(currentCount));
       records = readCommittedRecords();
     }
     return records
-        .findPartitionCount(targetId)
+        .findPartitionCount(keyPrefix)
         .orElseThrow(() -> new IOException("the progress topic has lost a record"));
   }
 
@@ -161,24 +174,6 @@ final class ProgressTopic {
     return uncommittedConsumer.poll(clients.getTimeout()).records(partition).stream()
         .limit(1)
         .anyMatch(condition);
-  }
-
-  private void writeMissingMarkers(
-      SinkTopics topics,
-      List<ClaimRecord> claims,
-      Table<String, TopicPartition, ProducerState> open)
-      throws IOException, ExecutionException, InterruptedException, SinkException {
-    ProgressRecords records =
-        ProgressRecords.readRecords(clients, uncommittedConsumer, partition, fetchEndOffset());
-    try (TransactionMarkers markers =
-        new TransactionMarkers(topics.options().client(), topics.admin(), clients.getTimeout())) {
-      MarkerRepair repair = new MarkerRepair(topics.options(), clients, markers, targetId, records);
-      for (ClaimRecord other : claims) {
-        if (open.containsRow(other.transactionalId())) {
-          repair.endTransaction(other, open.row(other.transactionalId()));
-        }
-      }
-    }
   }
 
   private void deleteClaims(List<ClaimRecord> claims) {

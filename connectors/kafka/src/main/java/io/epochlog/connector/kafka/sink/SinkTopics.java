@@ -2,6 +2,7 @@ package io.epochlog.connector.kafka.sink;
 
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.kafka.common.TransactionMarkers;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,14 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
         .toList();
   }
 
+  TopicPartition getProgressPartition() {
+    return new TopicPartition(options.progressTopic(), 0);
+  }
+
+  TransactionMarkers openMarkers() throws IOException {
+    return new TransactionMarkers(options.client(), admin, options.timeout());
+  }
+
   /** Returns by partition the target's high watermark and its leader's present epoch. */
   Map<Integer, TargetPosition> fetchTargetEnds()
       throws ExecutionException, InterruptedException, SinkException {
@@ -57,7 +66,7 @@ record SinkTopics(KafkaSinkOptions options, Admin admin) {
 
   /** Returns the progress topic's high watermark and its leader's present epoch. */
   TargetPosition fetchProgressEnd() throws ExecutionException, InterruptedException {
-    TopicPartition partition = new TopicPartition(options.progressTopic(), 0);
+    TopicPartition partition = getProgressPartition();
     var end =
         admin.listOffsets(Map.of(partition, OffsetSpec.latest())).partitionResult(partition).get();
     return new TargetPosition(end.leaderEpoch().orElse(-1), end.offset());

@@ -3,9 +3,11 @@ package io.epochlog.connector.kafka.sink;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.PredecessorSink;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
@@ -15,6 +17,7 @@ import io.epochlog.connector.kafka.RestrictedUser;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SinkContract;
@@ -34,8 +37,10 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.assertj.core.api.AbstractStringAssert;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -57,6 +62,7 @@ class KafkaSinkFaultTest {
   @AutoClose private static KafkaCluster cluster;
 
   private final RestrictedUser user = new RestrictedUser(cluster);
+  private final BrokerLogs logs = new BrokerLogs(cluster);
   private final SinkId sinkId = new SinkId(UUID.randomUUID());
   private final List<AutoCloseable> resources = new ArrayList<>();
 
@@ -75,6 +81,10 @@ class KafkaSinkFaultTest {
                 Map.of(
                     "transaction.abort.timed.out.transaction.cleanup.interval.ms",
                     "100",
+                    "log.cleaner.backoff.ms",
+                    "50",
+                    "log.cleaner.dedupe.buffer.size",
+                    "2097152",
                     "transaction.max.timeout.ms",
                     Integer.toString(MAX_TRANSACTION_MILLIS))));
   }
@@ -97,12 +107,12 @@ class KafkaSinkFaultTest {
     SinkDriver truncatedDriver = commitTwoRows(truncated);
     SinkDriver refilledDriver = commitTwoRows(refilled);
     SinkDriver interruptedDriver = commitTwoRows(interrupted).addRow(0, 3, "c").writeRows();
-    waitForBatchCount(interrupted.topic, 5);
+    logs.waitForBatchCount(interrupted.topic, 5);
     Target shared = createTarget();
     writeUnrelatedRecords(shared);
     Target withoutCommitMarker = createTarget();
     commitTwoRows(withoutCommitMarker).addRow(0, 3, "c").writeRows();
-    waitForBatchCount(withoutCommitMarker.topic, 5);
+    logs.waitForBatchCount(withoutCommitMarker.topic, 5);
     Target withoutProgress = createTarget();
     Target withoutClaim = createTarget();
     Target rewritten = createTarget();
@@ -110,7 +120,7 @@ class KafkaSinkFaultTest {
     Map<Target, SinkDriver> drivers = new HashMap<>();
     for (Target target : List.of(withoutProgress, withoutClaim, rewritten)) {
       SinkDriver first = commitTwoRows(target);
-      try (RandomAccessFile segment = openSegment(target.progress)) {
+      try (RandomAccessFile segment = logs.openSegment(target.progress)) {
         progressLengths.put(target, segment.length());
       }
       SinkDriver last = target.equals(withoutClaim) ? openDriver(target.createSink()) : first;
@@ -119,15 +129,15 @@ class KafkaSinkFaultTest {
     }
 
     cluster.killBrokers();
-    removeLastBatches(withoutCommitMarker.topic, 2);
+    logs.removeLastBatches(withoutCommitMarker.topic, 2);
     for (Map.Entry<Target, Long> entry : progressLengths.entrySet()) {
-      try (RandomAccessFile segment = openSegment(entry.getKey().progress)) {
+      try (RandomAccessFile segment = logs.openSegment(entry.getKey().progress)) {
         segment.setLength(entry.getValue());
       }
     }
-    removeLastBatches(truncated.topic, 2);
-    removeLastBatches(refilled.topic, 2);
-    removeLastBatches(interrupted.topic, 1);
+    logs.removeLastBatches(truncated.topic, 2);
+    logs.removeLastBatches(refilled.topic, 2);
+    logs.removeLastBatches(interrupted.topic, 1);
     cluster.startBrokers();
     refilled.topic.sendValues(0, Collections.nCopies(10, "other"));
 
@@ -166,6 +176,60 @@ class KafkaSinkFaultTest {
     assertContinuesAfter(rewritten, 1, 2, 3);
   }
 
+  /** The cases share one restart of the broker, at which it forgets all transactional ids. */
+  @Test
+  void stopsAtALossWhoseEvidenceHasExpired() throws Exception {
+    Target intact = createTarget();
+    writeUnrelatedRecords(intact);
+    Target withoutProgress = createTarget();
+    Target withoutClaim = createTarget();
+    Map<Target, Long> progressLengths = new HashMap<>();
+    for (Target target : List.of(withoutProgress, withoutClaim)) {
+      SinkDriver first = commitTwoRows(target);
+      try (RandomAccessFile segment = logs.openSegment(target.progress)) {
+        progressLengths.put(target, segment.length());
+      }
+      SinkDriver last = target.equals(withoutClaim) ? openDriver(target.createSink()) : first;
+      last.addRow(0, 3, "c").commitRows();
+    }
+    Target compacted = createTarget();
+    Target withoutMarker = createTarget();
+    commitTwoRows(withoutMarker);
+    commitTwoRows(compacted).addRow(0, 3, "c").writeRows();
+    logs.waitForBatchCount(compacted.topic, 5);
+
+    cluster.killBrokers();
+    for (Map.Entry<Target, Long> entry : progressLengths.entrySet()) {
+      try (RandomAccessFile segment = logs.openSegment(entry.getKey().progress)) {
+        segment.setLength(entry.getValue());
+      }
+    }
+    logs.removeBatch(compacted.topic, 3);
+    logs.removeLastBatches(withoutMarker.topic, 1);
+    logs.forgetTransactionalIds();
+    cluster.startBrokers();
+
+    assertThat(openDriver(intact.createSink()).getCommittedRowCount()).isEqualTo(2);
+    assertFailure(Kind.REJECTED, () -> openDriver(withoutProgress.createSink()))
+        .contains("has lost the progress of committed records, such as offset 4");
+
+    openDriver(withoutMarker.createSink()).close();
+    assertThat(withoutMarker.topic.readStableRecords(0, new StringDeserializer())).hasSize(2);
+    assertContinuesAfter(withoutMarker, 1, 2);
+
+    assertThat(withoutClaim.topic.readRecords()).hasSize(3);
+    assertClaimMissesLoss(withoutClaim, 3);
+
+    logs.abortHangingTransaction(compacted.topic);
+    compacted.topic.enableCompaction(Duration.ofDays(1));
+    compacted.topic.startSegment("other", "");
+    logs.waitForRemovedBatch(compacted.options, 2);
+    assertThat(compacted.topic.readRecords())
+        .map(ConsumerRecord::key)
+        .containsExactly("{\"id\":1}", "other");
+    assertClaimMissesLoss(compacted, 1);
+  }
+
   /** A marker that a restart has lost looks like one that Kafka has omitted. */
   @Test
   void writesAMissingMarkerWithTheResultOfTheOtherPartitions(@TempDir Path directory)
@@ -176,13 +240,15 @@ class KafkaSinkFaultTest {
     Target withoutAnyMarker = createTarget();
     Target withoutAbortMarker = createTarget();
     Target earlierRelease = createTarget();
+    Target removed = createTarget();
+    commitTwoRows(removed);
     SinkDriver running = commitTwoRows(withoutTargetMarker);
     for (Target target :
         List.of(withoutProgressMarker, withoutAnyMarker, earlierRelease, restricted)) {
       commitTwoRows(target);
     }
     commitTwoRows(withoutAbortMarker).addRow(0, 3, "aborted").writeRows();
-    waitForBatchCount(withoutAbortMarker.topic, 5);
+    logs.waitForBatchCount(withoutAbortMarker.topic, 5);
     abortOpenTransactions(withoutAbortMarker);
     String claimKey = earlierRelease.progress.readRecords().getFirst().key();
     earlierRelease.progress.sendRecords(
@@ -195,11 +261,12 @@ class KafkaSinkFaultTest {
             withoutAnyMarker,
             withoutAbortMarker,
             earlierRelease,
+            removed,
             restricted)) {
-      removeLastBatches(target.topic, 1);
+      logs.removeLastBatches(target.topic, 1);
     }
-    removeLastBatches(withoutProgressMarker.progress, 1);
-    removeLastBatches(withoutAnyMarker.progress, 1);
+    logs.removeLastBatches(withoutProgressMarker.progress, 1);
+    logs.removeLastBatches(withoutAnyMarker.progress, 1);
     cluster.startBrokers();
 
     assertFailure(Kind.RETRYABLE, running.addRow(0, 3, "c")::commitRows)
@@ -211,8 +278,15 @@ class KafkaSinkFaultTest {
     assertContinuesAfter(withoutAbortMarker, 1, 2);
     assertFailure(Kind.REJECTED, () -> openDriver(earlierRelease.createSink()))
         .contains("do not show whether it has committed");
+    removed
+        .createSink()
+        .fenceReaders(new PredecessorSink(sinkId, removed.options, ReplacementKind.REMOVED), 0);
+    assertThat(removed.topic.readStableRecords(0, new StringDeserializer())).hasSize(2);
+
     assertFailure(Kind.REJECTED, () -> openDriver(restricted.createSink()))
         .contains("Alter on the cluster");
+    ExpectedFailure.assertFailsWith(
+        "Alter on the cluster", () -> assertContinuesAfter(restricted, 1, 2));
     user.grantOperations(ResourceType.CLUSTER, "kafka-cluster", AclOperation.ALTER);
     assertContinuesAfter(restricted, 1, 2);
   }
@@ -246,6 +320,44 @@ class KafkaSinkFaultTest {
     driver.close();
     assertThat(claimMissingProgress(target)).allMatch(VnodeProgress::isMissing);
     assertThat(target.topic.readRecords()).hasSize(2);
+  }
+
+  @Test
+  void refusesTheCommitOfARemovedSink() throws Exception {
+    Target target = createTarget();
+    PredecessorSink removed = new PredecessorSink(sinkId, target.options, ReplacementKind.REMOVED);
+    SinkDriver driver = commitTwoRows(target).addRow(0, 3, "c").writeRows();
+
+    target.createSink().fenceReaders(removed, 0);
+
+    assertThatExceptionOfType(SinkException.class).isThrownBy(driver::commitRows);
+    assertThat(target.topic.readRecords()).hasSize(2);
+  }
+
+  /** Release 0.4.0 has used the present count in this mode, and has stored no positions. */
+  @Test
+  void keepsThePartitionCountOfAnAppendSinkOfTheEarlierRelease() throws Exception {
+    Target target = createTarget();
+    Uuid targetId;
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", target.topic.getServers()))) {
+      String name = target.topic.getName();
+      targetId = admin.describeTopics(List.of(name)).allTopicNames().get().get(name).topicId();
+    }
+    // The values are a count of 1, and vnode 0 at epoch 0 and sequence 0.
+    target.progress.sendRecords(
+        List.of(
+            target.progress.createRecord(0, "partitions/" + targetId + "/upsert", "\0\0\0\1"),
+            target.progress.createRecord(
+                0, "progress/" + targetId + "/" + sinkId + "/0/1", "\0".repeat(20))));
+    target.topic.addPartitions(4);
+    Sink upsert =
+        new KafkaSinkFactory()
+            .createSink(target.options.withOption("mode", "upsert"), SinkContract.SCHEMA);
+
+    assertThat(countUsedPartitions(openDriver(target.createSink()), target)).isEqualTo(4);
+    target.topic.addPartitions(8);
+    assertThat(countUsedPartitions(openDriver(target.createSink()), target)).isEqualTo(4);
+    assertThat(countUsedPartitions(openDriver(upsert), target)).isOne();
   }
 
   @Test
@@ -382,7 +494,7 @@ class KafkaSinkFaultTest {
   /** The records of other vnodes, sinks and producers, and aborted ones, show no loss. */
   private void writeUnrelatedRecords(Target target) throws Exception {
     SinkDriver interrupted = commitTwoRows(target).addRow(0, 3, "aborted").writeRows();
-    waitForBatchCount(target.topic, 5);
+    logs.waitForBatchCount(target.topic, 5);
     interrupted.close();
     for (SinkClaim claim :
         List.of(
@@ -394,6 +506,18 @@ class KafkaSinkFaultTest {
       }
     }
     target.topic.sendValues(0, List.of("other"));
+  }
+
+  /** Commits many keys, and returns the number of partitions that have got any. */
+  private static long countUsedPartitions(SinkDriver driver, Target target) throws Exception {
+    KafkaSinkOptions options = KafkaSinkOptions.parseOptions(target.options, SinkContract.SCHEMA);
+    try (SinkClients clients = new SinkClients(options)) {
+      SinkTopics topics = new SinkTopics(options, clients.createAdmin());
+      Map<Integer, TargetPosition> before = topics.fetchTargetEnds();
+      IntStream.range(0, 100).forEach(id -> driver.addRow(0, id, "a"));
+      driver.commitRows();
+      return Maps.difference(before, topics.fetchTargetEnds()).entriesDiffering().size();
+    }
   }
 
   private void assertContinuesAfter(Target target, int... committedIds) throws Exception {
@@ -415,6 +539,22 @@ class KafkaSinkFaultTest {
     }
   }
 
+  /** A right claim stops, or returns the {@code recordCount} that consumers get of the sink. */
+  private void assertClaimMissesLoss(Target target, long recordCount) {
+    ExpectedFailure.assertFailsWith(
+        "the progress has 2 rows",
+        () -> {
+          try {
+            long rowCount = openDriver(target.createSink()).getCommittedRowCount();
+            assertThat(rowCount)
+                .withFailMessage("the progress has %d rows", rowCount)
+                .isEqualTo(recordCount);
+          } catch (SinkException stop) {
+            assertThat(stop.getKind()).isEqualTo(Kind.REJECTED);
+          }
+        });
+  }
+
   private List<VnodeProgress> claimMissingProgress(Target target) throws SinkException {
     return createDriver(target.createSink())
         .getConnection()
@@ -428,39 +568,5 @@ class KafkaSinkFaultTest {
             .matches(error -> error.getKind() == kind, kind.name())
             .actual()
             .getMessage());
-  }
-
-  private static void waitForBatchCount(KafkaTopic topic, int expectedCount) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              try (RandomAccessFile segment = openSegment(topic)) {
-                return listBatchPositions(segment).size() == expectedCount;
-              }
-            });
-  }
-
-  /** Does what a power loss does to the unsynced tail of a partition. */
-  private static void removeLastBatches(KafkaTopic topic, int batchCount) throws IOException {
-    try (RandomAccessFile segment = openSegment(topic)) {
-      segment.setLength(listBatchPositions(segment).reversed().get(batchCount - 1));
-    }
-  }
-
-  private static RandomAccessFile openSegment(KafkaTopic topic) throws IOException {
-    Path directory = cluster.getDataDirectory(0).resolve(topic.getName() + "-0");
-    return new RandomAccessFile(directory.resolve("0".repeat(20) + ".log").toFile(), "rw");
-  }
-
-  /** A batch starts with its offset and its remaining length. */
-  private static List<Long> listBatchPositions(RandomAccessFile segment) throws IOException {
-    List<Long> positions = new ArrayList<>();
-    for (long position = 0; position < segment.length(); ) {
-      positions.add(position);
-      segment.seek(position + Long.BYTES);
-      position += Long.BYTES + Integer.BYTES + segment.readInt();
-    }
-    return positions;
   }
 }
