@@ -70,6 +70,7 @@ final class Simulation {
   private final boolean hasStaleAnswers;
   private final boolean hasTemporaryRestores;
   private final boolean hasRewindRaces;
+  private final boolean hasPipelinedPasses;
   private final @Nullable DiskPressure diskPressure;
   private final @Nullable BlobNodeFaults blobNodeFaults;
   private final @Nullable WorkerFaults workerFaults;
@@ -82,6 +83,7 @@ final class Simulation {
     hasStaleAnswers = model == FaultModel.STALE_ANSWERS;
     hasTemporaryRestores = model == FaultModel.RESTORES;
     hasRewindRaces = model == FaultModel.REWINDS;
+    hasPipelinedPasses = model == FaultModel.PIPELINED_PASSES;
     boolean hasSparseJob = model == FaultModel.SPARSE_JOB;
     boolean hasWorkerShortage = model == FaultModel.WORKER_SHORTAGE;
     boolean hasWorkerFaults = model == FaultModel.WORKER_FAULT || hasWorkerShortage;
@@ -92,9 +94,11 @@ final class Simulation {
     this.world = world;
     draws = world.getDraws();
     hasInfrastructureFaults =
-        hasLastingFault || hasStaleAnswers || model == FaultModel.UPGRADE || draws.drawChance(0.85);
+        hasLastingFault || hasStaleAnswers || hasPipelinedPasses || model == FaultModel.UPGRADE || draws.drawChance(0.85);
     if (hasSparseJob) {
       cluster = SparseJobFaults.createCluster(world, seed);
+    } else if (hasPipelinedPasses) {
+      cluster = PipelinedPassFaults.createCluster(world);
     } else if (hasWorkerFaults) {
       cluster = WorkerFaults.createCluster(world, hasWorkerShortage);
     } else {
@@ -221,6 +225,10 @@ final class Simulation {
     }
     if (sparseJobFaults != null) {
       sparseJobFaults.runScenario(recovery);
+      return;
+    }
+    if (hasPipelinedPasses) {
+      new PipelinedPassFaults(world, cluster, admin).runScenario(recovery);
       return;
     }
     int jobCount = drawJobCount();

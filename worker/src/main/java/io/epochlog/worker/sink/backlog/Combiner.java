@@ -1,5 +1,7 @@
 package io.epochlog.worker.sink.backlog;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.VnodeProgress;
@@ -33,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * #isAtBoundary}, and then calls {@link #resumeReading}.
  */
 public final class Combiner {
+  private static final Logger LOG = LoggerFactory.getLogger(Combiner.class);
+
   /** No slice begins above this part of the memory limit. The rest is for the slice's new keys. */
   private static final double MAX_START_FRACTION = 0.8;
 
@@ -168,7 +172,11 @@ public final class Combiner {
     double startLimitBytes = Math.max(1, MAX_START_FRACTION * (double) limitBytes);
     if (isAtBoundary()) {
       if (failedEpochs == null) {
+        boolean wasPipelined = passes.isPipelined();
         updatePass(startLimitBytes);
+        if (passes.isPipelined() != wasPipelined) {
+          LOG.debug("Vnodes {} use pipelined passes: {}", backlog.getVnodes(), !wasPipelined);
+        }
       }
       discardTables(limitBytes);
     }
