@@ -13,3 +13,11 @@
 **Cost.** It changes a command, so it needs feature level 0.5. At a lower level the acceptance waits for the finalization, so the cluster cannot go back to the earlier release afterwards. The finalization normally needs every node, and a blob node with replicas cannot be removed during a loss; it therefore ignores blob nodes that are down meanwhile. Recording the ends without the level was rejected, because a member of 0.4.0 would apply the stopped claim as an accepted one. A finished sink is checked once more.
 
 **Test.** `ClaimReviewTest.stopsAStoreWithRowsOfLostCheckpointsUntilItIsRestored`; `MetadataLossTest.acceptsALossOnlyAfterTheFinalization`; the planted fault `resume-sink-with-lost-rows`.
+
+## A lost replacement stopped its predecessor with the wrong cause
+
+**Found by** an independent model tester of the core. After an accepted loss of `sink add --replace`, the former sink said that another had taken over a table "which had no row of this sink", and advised `--allow-replay`.
+
+The stop is right, because the log would repeat the rows that the lost successor has written. That advice would double them. A SQL sink now names a later writer of its own log that the catalog lacks, and advises the restore.
+
+**Test.** `SqlOwnershipContract.namesALostReplacementThatHasFencedTheSink`.

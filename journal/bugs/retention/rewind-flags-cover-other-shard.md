@@ -17,3 +17,15 @@ directly after a restore have no stop yet.
 **Cost.** A shard that is left out stops with the same advice, and needs the command again.
 
 **Tests.** `SinkAdministrationTest.appliesTheFlagsOfARewind*` and `withdrawsTheTrustAtALaterRewind`.
+
+## A new leader took an unreported shard for reachable
+
+**Found by** an independent model tester of that fix. After a restart of the coordinator and the worker, `--trust-target` applied to a shard that was down. It returned without its progress, and got 1,205 rows twice.
+
+**Cause.** Only a reported failure withheld the flags, and reports are in the leader's memory.
+
+**Fix.** Without a stop, a shard of a sharded sink gets the flags only if one of its tasks has reached it under this leader.
+
+**Cost.** A command just after a restart may have to be repeated.
+
+**Test.** `SinkAdministrationTest.appliesTheFlagsOfARewindToNoShardThatHasNotAnsweredThisLeader`.

@@ -69,6 +69,18 @@ class SinkAdministrationTest {
   }
 
   @Test
+  void appliesTheFlagsOfARewindToNoShardThatHasNotAnsweredThisLeader() {
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofMillis(200));
+    reportSinkTask(0, ReportSinkTaskRequest.newBuilder().setState(SinkTaskState.SINK_TASK_RUNNING));
+
+    rewindSink(/* trustsTarget= */ true);
+
+    assertThat(claimShard(0, REPLACED)).isEmpty();
+    assertThat(claimShard(1, REPLACED)).contains("--trust-target");
+  }
+
+  @Test
   void refusesARewindWhoseNumberAnotherCommandHasUsed() {
     rewindSink(/* trustsTarget= */ false);
     Request.Builder request = Request.newBuilder();

@@ -205,6 +205,13 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
       addSink(options);
     }
 
+    /** Undoes the only {@link #replaceSink}, as an accepted loss of that command does. */
+    public void loseReplacement() {
+      replacedSinks.clear();
+      record.removeTargets(record.getTargetsCount() - 1);
+      getTarget().clearLastEpoch();
+    }
+
     /** Gives the present sink a predecessor of a job that the catalog does not have. */
     public void addPredecessor(ConnectorOptions options, ReplacementKind kind) {
       replacedSinks.add(new PredecessorSink(new SinkId(UUID.randomUUID()), options, kind));

@@ -148,6 +148,18 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
     }
   }
 
+  @Test
+  void namesALostReplacementThatHasFencedTheSink() throws Exception {
+    FakeJob job = submitJob(catalog, "a");
+    commitRow(job, 1, 1);
+    job.replaceSink(createOptions("events"), ReplacementKind.INHERITED);
+    commitRow(job, 2, 1);
+
+    job.loseReplacement();
+
+    assertStops(job).contains("have lost", "from a backup").doesNotContain("had no row");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"DELETE FROM events", "DROP TABLE events"})
   void fencesAnotherClusterWhoseRowsAreGone(String sql) throws Exception {

@@ -79,6 +79,7 @@ final class SinkTaskSession {
   private OptionalLong admissionActiveNanos = OptionalLong.empty();
 
   private boolean hasAttemptedClaim;
+  private boolean hasReportedAttempt;
   private OptionalLong lastSentAtNanos = OptionalLong.empty();
 
   SinkTaskSession(
@@ -184,6 +185,11 @@ final class SinkTaskSession {
   /** Returns whether the connector has stopped at the claim, which then gets no review. */
   boolean hasRefusedTarget() {
     return connectionFailed && state == SinkTaskState.SINK_TASK_STOPPED;
+  }
+
+  /** Returns whether this leader knows that the sink task reaches its store. */
+  boolean hasReachedStore() {
+    return hasReportedAttempt && !hasConnectionFailed();
   }
 
   boolean hasConnectionFailed() {
@@ -308,11 +314,12 @@ final class SinkTaskSession {
     lastSentAtNanos = OptionalLong.of(report.getSentAtNanos());
     state = report.getState();
     connectionFailed = report.getConnectionFailed();
-    hasAttemptedClaim |=
+    hasReportedAttempt |=
         report.hasClaim()
             || connectionFailed
             || state == SinkTaskState.SINK_TASK_RUNNING
             || state == SinkTaskState.SINK_TASK_STOPPED;
+    hasAttemptedClaim |= hasReportedAttempt;
     isFailoverSuspected = report.getFailoverSuspected();
     areCommitsSettled = report.getCommitsSettled();
     error =

@@ -30,8 +30,15 @@ record UnjudgedShards(LogState log, SinkState sink, List<SinkTaskSession> sinkTa
         sinkTasks.stream()
             .filter(sinkTask -> sinkTask.getSinkTask().shardIndex() == shardIndex)
             .toList();
-    return log.needsReaders(sink)
-        && !shardSinkTasks.isEmpty()
+    if (!log.needsReaders(sink)) {
+      return false;
+    }
+    // Neither a stop nor the command names the shard, so a missing report must not count for it.
+    if (sink.getSpec().getShardCount() > 1
+        && !sink.getClaims().hasContradiction(log.getAllVnodes())) {
+      return shardSinkTasks.stream().noneMatch(SinkTaskSession::hasReachedStore);
+    }
+    return !shardSinkTasks.isEmpty()
         && shardSinkTasks.stream().allMatch(SinkTaskSession::hasConnectionFailed);
   }
 }

@@ -259,8 +259,7 @@ final class TableOwnership {
     if (ownRows.getFirst().isFenced()) {
       throw OwnershipChecks.createStop(
           claim,
-          "another sink has taken over table %s, which had no row of this sink, or its key table. It may write the same input or delete the same keys, so remove one of the two sinks"
-              .formatted(location.table()),
+          new TableWriters(location, fetchKnownSinks()).describeTakeover(claim),
           SharingRules.REPLAY_OPTION);
     }
     OwnershipContext context = claim.ownershipContext().get();

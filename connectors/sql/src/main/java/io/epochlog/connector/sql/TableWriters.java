@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  */
 final class TableWriters {
   private final TargetLocation location;
+  private final KnownSinks knownSinks;
   private final StoreWriters store;
   private final List<TableWriter> matches = new ArrayList<>();
   private final TableIdentities identities;
@@ -34,6 +35,7 @@ final class TableWriters {
 
   TableWriters(TargetLocation location, KnownSinks knownSinks) throws SQLException {
     this.location = location;
+    this.knownSinks = knownSinks;
     store = new StoreWriters(location, knownSinks);
     identities = new TableIdentities(location);
     List<TableWriter> sameName = new ArrayList<>();
@@ -91,6 +93,21 @@ final class TableWriters {
       }
     }
     return Optional.empty();
+  }
+
+  /** Says why the sink of {@code claim} is fenced. */
+  String describeTakeover(SinkClaim claim) {
+    return writers.stream()
+        .takeWhile(writer -> !writer.getSinkId().equals(claim.sinkId()))
+        .filter(writer -> writer.belongsTo(claim.logId()) && !knownSinks.isKnown(writer.record()))
+        .findFirst()
+        .map(
+            successor ->
+                "%s has taken over table %s by a command that the coordinators have lost, and this sink would repeat its rows. Unless it has written none, restore the table and its progress from a backup that is not later than the coordinators'"
+                    .formatted(successor.describeSink(), location.table()))
+        .orElse(
+            "another sink has taken over table %s, which had no row of this sink, or its key table. It may write the same input or delete the same keys, so remove one of the two sinks"
+                .formatted(location.table()));
   }
 
   /** Returns the writers of the store's other tables, newest first. */

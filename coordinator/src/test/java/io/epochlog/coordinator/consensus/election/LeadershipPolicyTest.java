@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.consensus.election;
 
+import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.DelaySummary;
@@ -46,6 +47,20 @@ class LeadershipPolicyTest {
     assertThat(checkDelays(0, createMember("c0", 40).build(), createMember("c1", 1))).isEmpty();
     assertThat(checkDelays(0, leader, createMember("c1", 2)).map(LeadershipMove::getReason))
         .contains("its Raft log writes take 200 ms, and the longest delay of c1 is 2 ms");
+  }
+
+  /** A checkpoint waits for that queue two or three times. */
+  @Test
+  void movesFromALeaderWhoseThrottledLinkHasAShortQueue() {
+    DelaySummary queue = DelaySummary.newBuilder().setSustainedMs(55).setPeakMs(55).build();
+    MemberReport.Builder leader = createMember("c0", 0).setNetworkDelay(queue);
+    MemberReport.Builder follower = createMember("c1", 1).addHeardIds("c2");
+
+    Optional<LeadershipMove> move = checkDelays(0, leader.build(), follower);
+
+    leader.setNetworkDelay(queue.toBuilder().setSustainedMs(60));
+    assertThat(checkDelays(0, leader.build(), follower)).isPresent();
+    ExpectedFailure.assertFailsWith("move", () -> assertThat(move).as("move").isPresent());
   }
 
   @Test
