@@ -11,3 +11,17 @@
 **Cost.** Needs feature level 0.5 and the new client library. A client of 0.4.0 refuses the new positions, and its own lack the id.
 
 **Test.** `PositionHistoryTest`. The comparison in the Flink source has no test.
+
+## A restore of the whole cluster records no loss
+
+**Found by** an independent model tester of the core, by reading.
+
+**Cause.** Only an accepted loss changes the history id, so a position in a discarded checkpoint was valid again once the log had reused its epoch.
+
+**Fix.** A poll gives a consumer the fingerprint of each checkpoint, and a position ends with that of its epoch. The next reader compares it with the log's. It has the form of an empty vnode run, so a client of 0.4.0 accepts the position, and no feature level is needed.
+
+**Rejected.** The fingerprint of the log's head, which polls had already. It would refuse the valid position of a consumer that was behind.
+
+**Cost.** Up to 23 characters in a position, and 13 bytes for each epoch in a consumer's poll. A position is not compared once its epoch has left the history of 10,000 checkpoints.
+
+**Tests.** `PositionHistoryTest.refusesAPositionWhoseEpochHasAnotherCheckpoint`, `RestoredClusterTest.givesAConsumerTheFingerprintsOfItsEpochsAndOfItsPositions`.

@@ -1,5 +1,8 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.rpc.proto.OpenReaderResponse;
+import java.util.Map;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.SinkTaskMessages;
@@ -55,6 +58,34 @@ class RestoredClusterTest {
     assertThat(response.getFenced()).isTrue();
     assertThat(response.getCheckpointMissing()).isTrue();
     assertThat(getFirstSinkTask()).isNotEqualTo(sinkTask);
+  }
+
+  @Test
+  void givesAConsumerTheFingerprintsOfItsEpochsAndOfItsPositions() {
+    ScriptedCoordinator leader = new ScriptedCoordinator(job -> job, sink -> sink.setConsumer(true));
+    leader.commitBlob(100);
+    leader.commitBlob(100);
+    Request.Builder open = Request.newBuilder();
+    open.getOpenReaderBuilder()
+        .setLogId(ScriptedCoordinator.LOG_ID)
+        .setSinkId(ScriptedCoordinator.SINK_ID)
+        .setReader(ScriptedCoordinator.getWorker("external"))
+        .addAllPositionEpochs(List.of(1L, 3L))
+        .getVnodesBuilder()
+        .setEnd(8);
+    OpenReaderResponse opened = leader.call(open).getOpenReader();
+    Request.Builder poll = Request.newBuilder();
+    poll.getPollLogBuilder()
+        .getSinkTaskBuilder()
+        .setLogId(ScriptedCoordinator.LOG_ID)
+        .setSinkId(ScriptedCoordinator.SINK_ID)
+        .setGeneration(opened.getGeneration())
+        .setWorker(open.getOpenReader().getReader());
+
+    Map<Long, Long> polled = leader.call(poll).getPollLog().getFingerprintsByEpochMap();
+
+    assertThat(polled).containsOnlyKeys(1L, 2L).doesNotContainValue(0L);
+    assertThat(opened.getFingerprintsByEpochMap()).containsEntry(1L, polled.get(1L)).doesNotContainKey(3L);
   }
 
   private ReportSinkTaskResponse reportCheckpoint(ObservedCheckpoint checkpoint) {

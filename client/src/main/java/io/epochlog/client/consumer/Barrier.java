@@ -10,7 +10,11 @@ public final class Barrier {
   final long historyId;
   final TruncationPoints points;
 
-  Barrier(String sinkId, long historyId, TruncationPoints points) {
+  /** That of the checkpoint of the highest epoch, or 0 if it is unknown. */
+  private final long fingerprint;
+
+  Barrier(String sinkId, long historyId, TruncationPoints points, long fingerprint) {
+    this.fingerprint = fingerprint;
     this.sinkId = sinkId;
     this.historyId = historyId;
     this.points = points;
@@ -35,6 +39,6 @@ public final class Barrier {
 
   /** Returns a short text from which a later reader can start, also with other vnodes. */
   public String getPosition() {
-    return Positions.formatPosition(sinkId, historyId, points);
+    return Positions.formatPosition(sinkId, historyId, points) + Positions.formatFingerprint(fingerprint);
   }
 }

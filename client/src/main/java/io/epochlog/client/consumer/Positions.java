@@ -1,5 +1,7 @@
 package io.epochlog.client.consumer;
 
+import java.util.OptionalLong;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -19,12 +21,18 @@ import java.util.regex.Pattern;
 
 /**
  * The text of a position: the consumer's id, {@code .HISTORY} after an accepted loss of
- * checkpoints, and {@code /START-END@EPOCH} for each run of vnodes.
+ * checkpoints, and {@code /START-END@EPOCH} for each run of vnodes. The fingerprint of the
+ * highest epoch's checkpoint may follow in the form of an empty run, which release 0.4.0 ignores.
  */
 final class Positions {
   private static final Pattern RUN_PATTERN = Pattern.compile("(\\d{1,5})-(\\d{1,5})@(\\d{1,18})");
 
   private static final Pattern ORIGIN_PATTERN = Pattern.compile("(.*?)(?:\\.(\\d{1,18}))?");
+
+  private static final String FINGERPRINT_PREFIX = "/0-0@";
+
+  /** Leaves at most the 18 digits of an epoch. */
+  private static final int FINGERPRINT_SHIFT = 5;
 
   private static final String LOST_POSITION_MESSAGE =
       "position %s is in checkpoints that the coordinators have lost, and the log %s; restore the application's output and positions from a backup that is not later than the coordinators' backup, or rebuild the output with a new consumer";
@@ -44,6 +52,20 @@ final class Positions {
       }
     }
     return text.toString();
+  }
+
+  static String formatFingerprint(long fingerprint) {
+    return fingerprint == 0 ? "" : FINGERPRINT_PREFIX + (fingerprint >>> FINGERPRINT_SHIFT);
+  }
+
+  /** Returns the epoch whose fingerprint {@code position} has, if it has one. */
+  static OptionalLong findFingerprintEpoch(String position) {
+    int index = position.indexOf(FINGERPRINT_PREFIX);
+    return RUN_PATTERN
+        .matcher(position.substring(0, Math.max(0, index)))
+        .results()
+        .mapToLong(run -> Long.parseLong(run.group(3)))
+        .max();
   }
 
   static boolean isPosition(String text) {
@@ -101,8 +123,21 @@ final class Positions {
 
   /** Refuses a position of {@code vnodes} in lost checkpoints, whose epochs the log reuses. */
   static void checkHistory(
-      String position, String sinkId, VnodeRange vnodes, List<AcceptedLoss> losses) {
+      String position,
+      String sinkId,
+      VnodeRange vnodes,
+      List<AcceptedLoss> losses,
+      Map<Long, Long> fingerprintsByEpoch) {
     long epoch = Longs.max(parseEpochs(List.of(position), sinkId, vnodes));
+    // No loss is accepted after a restore of the whole cluster.
+    Long fingerprint = fingerprintsByEpoch.get(epoch);
+    checkArgument(
+        fingerprint == null
+            || findFingerprintEpoch(position).orElse(-1) != epoch
+            || (fingerprint != 0 && position.strip().endsWith(formatFingerprint(fingerprint))),
+        LOST_POSITION_MESSAGE,
+        position,
+        "has another checkpoint for epoch " + epoch);
     findEndingLoss(position, losses)
         .ifPresent(
             loss ->

@@ -1,5 +1,8 @@
 package io.epochlog.client.consumer;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Collections;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -43,6 +46,9 @@ public final class ReaderSession {
   /** The start epochs that {@link #start} has not been advanced to. */
   private final NavigableSet<Long> pendingEpochs = new TreeSet<>();
 
+  /** Of the checkpoints from the last barrier on. */
+  private final NavigableMap<Long, Long> fingerprintsByEpoch = new TreeMap<>();
+
   private TruncationPoints start;
   private @Nullable EpochStream stream;
   private ReportReaderResponse directives;
@@ -71,6 +77,8 @@ public final class ReaderSession {
     directives = opened.getDirectives();
     log = new SinkTaskClient(context, id, new SinkTaskClient.SharedPolls(), opened.getJob(), 0);
     log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());
+    fingerprintsByEpoch.putAll(opened.getFingerprintsByEpochMap());
+    log.setPollListener(response -> fingerprintsByEpoch.putAll(response.getFingerprintsByEpochMap()));
     log.loadKey();
     for (int index = 0; index < startEpochs.length; index++) {
       long epoch = startEpochs[index];
@@ -172,7 +180,10 @@ public final class ReaderSession {
   }
 
   private Barrier createBarrier(TruncationPoints points) {
-    Barrier barrier = new Barrier(id.getSinkId(), historyId, points);
+    long lastEpoch = Collections.max(points.getEpochsList());
+    fingerprintsByEpoch.headMap(lastEpoch).clear();
+    Barrier barrier =
+        new Barrier(id.getSinkId(), historyId, points, fingerprintsByEpoch.getOrDefault(lastEpoch, 0L));
     barrierEpoch = barrier.getEpoch();
     return barrier;
   }

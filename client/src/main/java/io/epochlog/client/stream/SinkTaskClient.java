@@ -1,5 +1,6 @@
 package io.epochlog.client.stream;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -60,6 +61,7 @@ public final class SinkTaskClient {
   private long maxHistoricalReadBytes;
   private long skippedEpoch;
   private long budgetBytes;
+  private Consumer<PollLogResponse> pollListener = response -> {};
   private long lastGrantNanos;
 
   /** Creates the client of the sink task {@code sinkTaskId}. */
@@ -155,6 +157,11 @@ public final class SinkTaskClient {
     return sinkTaskId.getSinkId();
   }
 
+  /** Passes each response to {@code listener}, before any of its epochs is read. */
+  public void setPollListener(Consumer<PollLogResponse> listener) {
+    pollListener = listener;
+  }
+
   CompletableFuture<PollLogResponse> pollLog(long afterEpoch) {
     if (!hasPolled) {
       hasPolled = true;
@@ -170,6 +177,7 @@ public final class SinkTaskClient {
                           context
                               .tailCache()
                               .recordLength(blob.getBlobId(), blob.getCommittedLength()));
+              pollListener.accept(response);
               headEpoch = response.getHeadEpoch();
               if (response.hasHeadCheckpoint()) {
                 checkpoints.recordCheckpoint(response.getHeadCheckpoint());

@@ -1,5 +1,6 @@
 package io.epochlog.client.consumer;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +26,7 @@ class PositionHistoryTest {
   void acceptsAPositionInSurvivingCheckpoints(long historyId, long epoch) {
     String position = formatPosition(historyId, epoch);
 
-    Positions.checkHistory(position, "sink", VNODES, LOSSES);
+    Positions.checkHistory(position, "sink", VNODES, LOSSES, Map.of());
 
     assertThat(Positions.parseEpochs(List.of(position), "sink", VNODES)).containsExactly(epoch);
   }
@@ -34,7 +35,7 @@ class PositionHistoryTest {
   @CsvSource({"0, 6", "100, 10", "150, 7"})
   void refusesAPositionInLostCheckpoints(long historyId, long epoch) {
     assertThatThrownBy(
-            () -> Positions.checkHistory(formatPosition(historyId, epoch), "sink", VNODES, LOSSES))
+            () -> Positions.checkHistory(formatPosition(historyId, epoch), "sink", VNODES, LOSSES, Map.of()))
         .hasMessageContaining("coordinators have lost");
   }
 
@@ -43,9 +44,30 @@ class PositionHistoryTest {
     assertThat(formatPosition(0, 5)).isEqualTo("sink/0-1@5");
   }
 
+  /** A restore of the whole cluster records no loss. */
+  @Test
+  void refusesAPositionWhoseEpochHasAnotherCheckpoint() {
+    String position = formatPosition(0, 5, /* fingerprint= */ -1);
+
+    assertThat(Positions.findFingerprintEpoch(position)).hasValue(5);
+    assertThat(Positions.parseEpochs(List.of(position), "sink", VNODES)).containsExactly(5);
+    Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of(5L, -1L));
+    Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of());
+    Positions.checkHistory(formatPosition(0, 5), "sink", VNODES, List.of(), Map.of(5L, 999L));
+    for (long other : new long[] {0, 999}) {
+      assertThatThrownBy(
+              () -> Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of(5L, other)))
+          .hasMessageContaining("has another checkpoint for epoch 5");
+    }
+  }
+
   private static String formatPosition(long historyId, long epoch) {
+    return formatPosition(historyId, epoch, /* fingerprint= */ 0);
+  }
+
+  private static String formatPosition(long historyId, long epoch, long fingerprint) {
     TruncationPoints.Builder points =
         TruncationPoints.newBuilder().setVnodes(VnodeRanges.toMessage(VNODES)).addEpochs(epoch);
-    return new Barrier("sink", historyId, points.build()).getPosition();
+    return new Barrier("sink", historyId, points.build(), fingerprint).getPosition();
   }
 }

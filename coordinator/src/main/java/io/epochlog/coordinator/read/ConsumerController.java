@@ -1,5 +1,8 @@
 package io.epochlog.coordinator.read;
 
+import io.epochlog.rpc.proto.TruncationPoints;
+import com.google.common.collect.Iterables;
+import java.util.Collections;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -229,11 +232,20 @@ public final class ConsumerController {
                 () ->
                     Term.createStaleCallerError(
                         request.getKnownGeneration(), sink.getReaders().getGeneration()));
-    return OpenReaderResponse.newBuilder()
+    TruncationPoints committed = sink.getTruncationPoints(reader.vnodes());
+    OpenReaderResponse.Builder response = OpenReaderResponse.newBuilder();
+    for (long epoch :
+        Iterables.concat(
+            request.getPositionEpochsList(), List.of(Collections.max(committed.getEpochsList())))) {
+      log.getHistory()
+          .findFingerprint(epoch)
+          .ifPresent(fingerprint -> response.putFingerprintsByEpoch(epoch, fingerprint));
+    }
+    return response
         .setGeneration(reader.generation())
         .setJob(log.getSpec().toBuilder().clearSource())
         .setConnector(sink.getSpec().getConnector())
-        .setCommitted(sink.getTruncationPoints(reader.vnodes()))
+        .setCommitted(committed)
         .setHeadEpoch(log.getCommittedEpoch().value())
         .setLastReadableEpoch(OrderBarriers.getLastReadableEpoch(log, sink))
         .addAllAcceptedLosses(log.getAcceptedLosses())

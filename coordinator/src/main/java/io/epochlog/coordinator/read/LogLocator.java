@@ -128,12 +128,25 @@ public final class LogLocator {
               sinkTask ->
                   response.putGenerationsByFirstVnode(
                       sinkTask.vnodes().start(), sinkTask.generation()));
+          if (state.getSpec().getConsumer()) {
+            addFingerprints(new Epoch(poll.getAfterEpoch()), response);
+          }
           log.getHistory()
               .findLastRecord()
               .map(this::identifyCheckpoint)
               .ifPresent(response::setHeadCheckpoint);
           return response.build();
         });
+  }
+
+  private void addFingerprints(Epoch after, PollLogResponse.Builder response) {
+    for (CheckpointRecord checkpoint : log.getHistory().getRecordsAfter(after)) {
+      if (checkpoint.getEpoch() > response.getThroughEpoch()) {
+        return;
+      }
+      response.putFingerprintsByEpoch(
+          checkpoint.getEpoch(), CheckpointHistory.computeFingerprint(checkpoint));
+    }
   }
 
   /** Returns whether an earlier leader has shown {@code checkpoint}, and the log lacks it. */

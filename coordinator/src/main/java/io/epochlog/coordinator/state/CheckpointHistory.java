@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import java.util.OptionalLong;
 import static io.epochlog.coordinator.state.CheckpointChunk.packRecords;
 import static io.epochlog.coordinator.state.CheckpointChunk.unpackRecords;
 
@@ -103,14 +104,25 @@ public final class CheckpointHistory {
 
   /** Returns whether the log has never had the checkpoint of {@code epoch} with that hash. */
   public boolean lacksCheckpoint(long epoch, long fingerprint) {
+    return findIndexAfter(epoch - 1) == getEndIndex()
+        || findFingerprint(epoch).orElse(fingerprint) != fingerprint;
+  }
+
+  /**
+   * Returns the hash of the checkpoint of {@code epoch}, or 0 if the log has skipped that epoch.
+   * There is none beyond the last checkpoint, or after an eviction.
+   */
+  public OptionalLong findFingerprint(long epoch) {
     long index = findIndexAfter(epoch - 1);
     if (index == getEndIndex()) {
-      return true;
+      return OptionalLong.empty();
     }
     CheckpointRecord found = new RecordView(index).getFirst();
-    boolean isEvicted =
-        found.getEpoch() > epoch && index == firstIndex && getRecordCount() == CAPACITY;
-    return !isEvicted && computeFingerprint(found) != fingerprint;
+    if (found.getEpoch() == epoch) {
+      return OptionalLong.of(computeFingerprint(found));
+    }
+    boolean isEvicted = index == firstIndex && getRecordCount() == CAPACITY;
+    return isEvicted ? OptionalLong.empty() : OptionalLong.of(0);
   }
 
   int getRecordCount() {

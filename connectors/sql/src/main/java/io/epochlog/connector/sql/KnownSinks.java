@@ -100,11 +100,6 @@ final class KnownSinks {
         : TableWriter.State.UNKNOWN;
   }
 
-  /** Returns whether the catalog has the sink of {@code record}, as a present or a former one. */
-  boolean isKnown(WriterRecord record) {
-    return presentIds.contains(record.getSinkId()) || knownIds.contains(record.getSinkId());
-  }
-
   private void addCatalogTarget(JobRecord job, TargetRecord target) {
     if (!target.hasLastEpoch()) {
       presentIds.add(target.getSinkId());
