@@ -1,5 +1,8 @@
 package io.epochlog.jobs;
 
+import io.epochlog.rpc.proto.SinkSpec;
+import io.epochlog.rpc.proto.NewSink;
+import java.util.List;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.SourceFactory;
@@ -70,13 +73,29 @@ public final class CatalogTransaction {
     change
         .setExpectedVersion(catalog.getVersion())
         .setCheckedCommandCount(catalog.getCommandCount());
+    boolean defersAdoption =
+        change.getAdoption().getSerializedSize() > 0
+            && !FeatureLevel.fromNumber(catalog.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4);
+    if (defersAdoption) {
+      listNewSinks(change).forEach(sink -> sink.setPendingAdoption(change.getAdoption()));
+    }
     admin.changeJob(change.build(), wait);
-    if (change.getAdoption().getSerializedSize() > 0
-        && !FeatureLevel.fromNumber(catalog.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4)) {
+    if (defersAdoption && listNewSinks(change).isEmpty()) {
       NOTICES.info(
-          "Feature level 0.3 cannot store {} or {}. If the sink stops after 'epochlog cluster finalize-upgrade', pass the option to 'epochlog sink adopt'.",
+          "Feature level 0.3 stores {} and {} only for new sinks. If the sink stops after 'epochlog cluster finalize-upgrade', pass the option to 'epochlog sink adopt'.",
           SharingRules.REPLAY_OPTION,
           SharingRules.ROWS_MOVED_OPTION);
     }
+  }
+
+  private static List<SinkSpec.Builder> listNewSinks(ChangeJobRequest.Builder change) {
+    return switch (change.getChangeCase()) {
+      case SUBMIT_JOB ->
+          change.getSubmitJobBuilder().getSinksBuilderList().stream()
+              .map(NewSink.Builder::getSpecBuilder)
+              .toList();
+      case ADD_SINK -> List.of(change.getAddSinkBuilder().getSinkBuilder().getSpecBuilder());
+      default -> List.of();
+    };
   }
 }

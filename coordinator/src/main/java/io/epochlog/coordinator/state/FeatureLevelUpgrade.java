@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.coordinator.state.sink.SinkState;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochlog.coordinator.state.external.ExternalLog;
@@ -32,6 +33,9 @@ final class FeatureLevelUpgrade {
         upgradeLogFromLevel03(log);
       }
       if (!previousLevel.isAtLeast(FeatureLevel.V0_5) && level.isAtLeast(FeatureLevel.V0_5)) {
+        if (!previousLevel.isAtLeast(FeatureLevel.V0_4)) {
+          log.getSinks().forEach(SinkState::applyPendingAdoption);
+        }
         log.getSinks().forEach(sink -> sink.recordExemptInput(log));
         EncryptionChanges.limitPlaintextBlocks(log);
       }

@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.state;
 
+import io.epochlog.rpc.proto.NewSink;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
@@ -70,6 +72,21 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
     ClaimReport.Builder claim = ClaimReport.newBuilder().addNextSequences(0);
     claim.getStoreBuilder().setSystemId("7").setTimeline(timeline);
     return claim.build();
+  }
+
+  @Test
+  void keepsTheReplayPermitOfANewSinkUntilTheFinalization() {
+    String sinkId = new UUID(7, 1).toString();
+    NewSink.Builder sink = createSink(sinkId);
+    sink.getSpecBuilder().getPendingAdoptionBuilder().setReplayPermitCount(1);
+    ChangeJobRequest.Builder change = ChangeJobRequest.newBuilder();
+    change.getAddSinkBuilder().setJobName("job").setSink(sink);
+    applyCommand(Command.newBuilder().setChangeJob(change));
+
+    raiseFeatureLevel(FeatureLevel.LATEST);
+
+    assertThat(getLog().findSink(sinkId).getAdoption().getReplayPermitCount()).isOne();
+    assertThat(getLog().findSink(sinkId).getSpec().hasPendingAdoption()).isFalse();
   }
 
   @Test

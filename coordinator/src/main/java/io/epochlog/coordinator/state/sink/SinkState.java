@@ -168,6 +168,15 @@ public final class SinkState {
     return adoption;
   }
 
+  /** Applies the statements that a command has given at feature level 0.3. */
+  @StateMachineOnly
+  public void applyPendingAdoption() {
+    if (spec.hasPendingAdoption()) {
+      addAdoption(spec.getPendingAdoption());
+      spec = spec.toBuilder().clearPendingAdoption().build();
+    }
+  }
+
   /** Returns the input to which the sink's exemptions are limited, if they are. */
   public Optional<ExemptInput> findExemptInput() {
     return exemptInput;
