@@ -55,3 +55,7 @@ Nanoseconds for a row, at 49 rows in each of 4,096 tables, in one run. The evalu
 | `BETWEEN` and `NOT IN` | 32 | 58 | 31 | 26 |
 | By merchant | 5 | 92 | 50 | 159 |
 | A float sum | 5 | 212 | 152 | 80 |
+
+## Faults within passes
+
+A model's audit found no test of a crash or a rescale within a pass. Passes need a backlog of at least 4,096 rows for one task, and more than it reads in one step. The simulator's scenario `pipelined-passes` builds one, and injects its faults when a task logs the start of its passes. Its first 48 seeds found no bug; 14 had such a crash, and 25 such a rescale. Seed 5 catches the planted fault `end-passes-at-rescale`.
