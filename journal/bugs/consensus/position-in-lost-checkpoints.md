@@ -25,3 +25,15 @@
 **Cost.** Up to 23 characters in a position, and 13 bytes for each epoch in a consumer's poll. A position is not compared once its epoch has left the history of 10,000 checkpoints.
 
 **Tests.** `PositionHistoryTest.refusesAPositionWhoseEpochHasAnotherCheckpoint`, `RestoredClusterTest.givesAConsumerTheFingerprintsOfItsEpochsAndOfItsPositions`.
+
+## A running reader outlived such a restore
+
+**Found by** an independent model tester of restores. `consume --follow` had printed a discarded epoch. It skipped the 1,000 saved rows of the reused one, and committed past them.
+
+**Cause.** The backup had the reader's generation, and only sink tasks reported the checkpoints that they had seen.
+
+**Fix.** A reader's polls, heartbeats and commits name them, and a leader that lacks one answers `FENCED`. The polls must, because rows would otherwise be delivered before the next heartbeat.
+
+**Cost.** About 25 bytes in each request. Both sides need this release.
+
+**Test.** `RestoredClusterTest.fencesAReaderWhoseCheckpointTheLogLacks`.

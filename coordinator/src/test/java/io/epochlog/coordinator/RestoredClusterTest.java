@@ -1,5 +1,7 @@
 package io.epochlog.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.OpenReaderResponse;
 import java.util.Map;
 import java.util.List;
@@ -62,30 +64,66 @@ class RestoredClusterTest {
 
   @Test
   void givesAConsumerTheFingerprintsOfItsEpochsAndOfItsPositions() {
+    ScriptedCoordinator leader = createConsumerJob();
+    OpenReaderResponse opened = openReader(leader, List.of(1L, 3L));
+
+    Map<Long, Long> polled = pollLog(leader, createReaderId(opened), List.of()).getFingerprintsByEpochMap();
+
+    assertThat(polled).containsOnlyKeys(1L, 2L).doesNotContainValue(0L);
+    assertThat(opened.getFingerprintsByEpochMap()).containsEntry(1L, polled.get(1L)).doesNotContainKey(3L);
+  }
+
+  @Test
+  void fencesAReaderWhoseCheckpointTheLogLacks() {
+    ScriptedCoordinator leader = createConsumerJob();
+    SinkTaskId reader = createReaderId(openReader(leader, List.of()));
+    ObservedCheckpoint kept = pollLog(leader, reader, List.of()).getHeadCheckpoint();
+    ObservedCheckpoint lost = kept.toBuilder().setFingerprint(kept.getFingerprint() + 1).build();
+    Request.Builder report = Request.newBuilder();
+    report.getReportReaderBuilder().setSinkTask(reader).addObservedCheckpoints(kept);
+    leader.restartLeadership();
+    leader.runFor(Duration.ofMillis(500));
+
+    leader.call(report);
+    assertThat(pollLog(leader, reader, List.of(kept)).getThroughEpoch()).isEqualTo(2);
+    report.getReportReaderBuilder().addObservedCheckpoints(lost);
+    assertThatThrownBy(() -> leader.call(report)).hasMessageContaining("lacks");
+    assertThatThrownBy(() -> pollLog(leader, reader, List.of(lost))).hasMessageContaining("lacks");
+  }
+
+  private static ScriptedCoordinator createConsumerJob() {
     ScriptedCoordinator leader = new ScriptedCoordinator(job -> job, sink -> sink.setConsumer(true));
     leader.commitBlob(100);
     leader.commitBlob(100);
+    return leader;
+  }
+
+  private static OpenReaderResponse openReader(ScriptedCoordinator leader, List<Long> positionEpochs) {
     Request.Builder open = Request.newBuilder();
     open.getOpenReaderBuilder()
         .setLogId(ScriptedCoordinator.LOG_ID)
         .setSinkId(ScriptedCoordinator.SINK_ID)
         .setReader(ScriptedCoordinator.getWorker("external"))
-        .addAllPositionEpochs(List.of(1L, 3L))
+        .addAllPositionEpochs(positionEpochs)
         .getVnodesBuilder()
         .setEnd(8);
-    OpenReaderResponse opened = leader.call(open).getOpenReader();
-    Request.Builder poll = Request.newBuilder();
-    poll.getPollLogBuilder()
-        .getSinkTaskBuilder()
+    return leader.call(open).getOpenReader();
+  }
+
+  private static SinkTaskId createReaderId(OpenReaderResponse opened) {
+    return SinkTaskId.newBuilder()
         .setLogId(ScriptedCoordinator.LOG_ID)
         .setSinkId(ScriptedCoordinator.SINK_ID)
         .setGeneration(opened.getGeneration())
-        .setWorker(open.getOpenReader().getReader());
+        .setWorker(ScriptedCoordinator.getWorker("external"))
+        .build();
+  }
 
-    Map<Long, Long> polled = leader.call(poll).getPollLog().getFingerprintsByEpochMap();
-
-    assertThat(polled).containsOnlyKeys(1L, 2L).doesNotContainValue(0L);
-    assertThat(opened.getFingerprintsByEpochMap()).containsEntry(1L, polled.get(1L)).doesNotContainKey(3L);
+  private static PollLogResponse pollLog(
+      ScriptedCoordinator leader, SinkTaskId reader, List<ObservedCheckpoint> observed) {
+    Request.Builder poll = Request.newBuilder();
+    poll.getPollLogBuilder().setSinkTask(reader).addAllObservedCheckpoints(observed);
+    return leader.call(poll).getPollLog();
   }
 
   private ReportSinkTaskResponse reportCheckpoint(ObservedCheckpoint checkpoint) {

@@ -433,7 +433,7 @@ public final class LogReader implements AutoCloseable {
         ? cause
         : new RpcException(
             ErrorCode.FENCED,
-            "this reader of consumer %s has ended, because a later reader has its vnodes, or the consumer or its job's schema has changed"
+            "this reader of consumer %s has ended, because a later reader has its vnodes, or the consumer or its job's schema has changed, or the coordinators have lost checkpoints"
                 .formatted(config.consumerName()));
   }
 }

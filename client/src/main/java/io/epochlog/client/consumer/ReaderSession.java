@@ -1,5 +1,8 @@
 package io.epochlog.client.consumer;
 
+import io.epochlog.rpc.proto.PollLogResponse;
+import io.epochlog.rpc.proto.ObservedCheckpoint;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.NavigableMap;
 import java.util.Collections;
@@ -49,6 +52,7 @@ public final class ReaderSession {
   /** Of the checkpoints from the last barrier on. */
   private final NavigableMap<Long, Long> fingerprintsByEpoch = new TreeMap<>();
 
+  private volatile List<ObservedCheckpoint> observedCheckpoints = List.of();
   private TruncationPoints start;
   private @Nullable EpochStream stream;
   private ReportReaderResponse directives;
@@ -78,7 +82,7 @@ public final class ReaderSession {
     log = new SinkTaskClient(context, id, new SinkTaskClient.SharedPolls(), opened.getJob(), 0);
     log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());
     fingerprintsByEpoch.putAll(opened.getFingerprintsByEpochMap());
-    log.setPollListener(response -> fingerprintsByEpoch.putAll(response.getFingerprintsByEpochMap()));
+    log.setConsumerListener(this::recordPoll);
     log.loadKey();
     for (int index = 0; index < startEpochs.length; index++) {
       long epoch = startEpochs[index];
@@ -154,7 +158,7 @@ public final class ReaderSession {
   public Request.Builder createCommit(Barrier barrier) {
     return Request.newBuilder()
         .setReportReader(
-            ReportReaderRequest.newBuilder().setSinkTask(id).setCommit(barrier.points));
+            createReport().setCommit(barrier.points));
   }
 
   boolean isPaused() {
@@ -177,6 +181,15 @@ public final class ReaderSession {
       stream.stopReading();
       stream.releaseMemory(Runnable::run);
     }
+  }
+
+  private void recordPoll(PollLogResponse response) {
+    fingerprintsByEpoch.putAll(response.getFingerprintsByEpochMap());
+    observedCheckpoints = log.getObservedCheckpoints().listCheckpoints();
+  }
+
+  private ReportReaderRequest.Builder createReport() {
+    return ReportReaderRequest.newBuilder().setSinkTask(id).addAllObservedCheckpoints(observedCheckpoints);
   }
 
   private Barrier createBarrier(TruncationPoints points) {
@@ -216,7 +229,7 @@ public final class ReaderSession {
         .handleOutcome(
             context.sendRequest(
                 Request.newBuilder()
-                    .setReportReader(ReportReaderRequest.newBuilder().setSinkTask(id))),
+                    .setReportReader(createReport())),
             response -> {
               directives = response.getReportReader();
               log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());

@@ -1,5 +1,6 @@
 package io.epochlog.client.stream;
 
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -61,7 +62,7 @@ public final class SinkTaskClient {
   private long maxHistoricalReadBytes;
   private long skippedEpoch;
   private long budgetBytes;
-  private Consumer<PollLogResponse> pollListener = response -> {};
+  private @Nullable Consumer<PollLogResponse> pollListener;
   private long lastGrantNanos;
 
   /** Creates the client of the sink task {@code sinkTaskId}. */
@@ -157,8 +158,11 @@ public final class SinkTaskClient {
     return sinkTaskId.getSinkId();
   }
 
-  /** Passes each response to {@code listener}, before any of its epochs is read. */
-  public void setPollListener(Consumer<PollLogResponse> listener) {
+  /**
+   * Passes each response to {@code listener}, before any of its epochs is read. A consumer has no
+   * claim, so its polls also name the observed checkpoints.
+   */
+  public void setConsumerListener(Consumer<PollLogResponse> listener) {
     pollListener = listener;
   }
 
@@ -177,10 +181,12 @@ public final class SinkTaskClient {
                           context
                               .tailCache()
                               .recordLength(blob.getBlobId(), blob.getCommittedLength()));
-              pollListener.accept(response);
               headEpoch = response.getHeadEpoch();
               if (response.hasHeadCheckpoint()) {
                 checkpoints.recordCheckpoint(response.getHeadCheckpoint());
+              }
+              if (pollListener != null) {
+                pollListener.accept(response);
               }
               recordBarriers(response.getOrderBarrierEpochsList());
               // An earlier release does not send last_readable_epoch.
@@ -290,8 +296,13 @@ public final class SinkTaskClient {
             .setAfterEpoch(afterEpoch)
             .setSkippedEpoch(skippedEpoch)
             .setShared(shared);
+    List<ObservedCheckpoint> observed = pollListener == null ? List.of() : checkpoints.listCheckpoints();
     return context
-        .sendRequest(Request.newBuilder().setPollLog(poll))
-        .thenApply(Response::getPollLog);
+        .sendRequest(Request.newBuilder().setPollLog(poll.addAllObservedCheckpoints(observed)))
+        .thenApply(
+            response -> {
+              checkpoints.confirmCheckpoints(observed);
+              return response.getPollLog();
+            });
   }
 }

@@ -107,6 +107,7 @@ public final class LogLocator {
   /** Answers the poll of a sink task of {@code sink}. */
   public CompletableFuture<PollLogResponse> pollLog(PollLogRequest poll, ReaderController sink) {
     sink.checkPosition(poll);
+    requireCheckpoints(poll.getObservedCheckpointsList());
     // The sink and the sink task are checked again at the answer, since a removal or a schema
     // change may
     // have fenced them meanwhile.
@@ -146,6 +147,14 @@ public final class LogLocator {
       }
       response.putFingerprintsByEpoch(
           checkpoint.getEpoch(), CheckpointHistory.computeFingerprint(checkpoint));
+    }
+  }
+
+  /** Fences a consumer's reader that has outlived a restore of the whole cluster. */
+  void requireCheckpoints(List<ObservedCheckpoint> observed) {
+    if (observed.stream().anyMatch(this::lacksCheckpoint)) {
+      throw createError(
+          ErrorCode.FENCED, "job %s lacks a checkpoint that the reader has seen", log.getSpec().getName());
     }
   }
 

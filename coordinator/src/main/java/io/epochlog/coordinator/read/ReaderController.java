@@ -267,6 +267,7 @@ public final class ReaderController {
 
   /** Answers the report of a consumer's reader. */
   public CompletableFuture<ReportReaderResponse> reportReader(ReportReaderRequest report) {
+    locator.requireCheckpoints(report.getObservedCheckpointsList());
     return getConsumer().recordReport(report, getSinkTaskRange(report.getSinkTask()));
   }
 
