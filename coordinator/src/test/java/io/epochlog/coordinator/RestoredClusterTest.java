@@ -1,20 +1,20 @@
 package io.epochlog.coordinator;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.epochlog.rpc.proto.PollLogResponse;
-import io.epochlog.rpc.proto.OpenReaderResponse;
-import java.util.Map;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ObservedCheckpoint;
+import io.epochlog.rpc.proto.OpenReaderResponse;
 import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SinkTaskId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,10 +67,13 @@ class RestoredClusterTest {
     ScriptedCoordinator leader = createConsumerJob();
     OpenReaderResponse opened = openReader(leader, List.of(1L, 3L));
 
-    Map<Long, Long> polled = pollLog(leader, createReaderId(opened), List.of()).getFingerprintsByEpochMap();
+    Map<Long, Long> polled =
+        pollLog(leader, createReaderId(opened), List.of()).getFingerprintsByEpochMap();
 
     assertThat(polled).containsOnlyKeys(1L, 2L).doesNotContainValue(0L);
-    assertThat(opened.getFingerprintsByEpochMap()).containsEntry(1L, polled.get(1L)).doesNotContainKey(3L);
+    assertThat(opened.getFingerprintsByEpochMap())
+        .containsEntry(1L, polled.get(1L))
+        .doesNotContainKey(3L);
   }
 
   @Test
@@ -92,13 +95,15 @@ class RestoredClusterTest {
   }
 
   private static ScriptedCoordinator createConsumerJob() {
-    ScriptedCoordinator leader = new ScriptedCoordinator(job -> job, sink -> sink.setConsumer(true));
+    ScriptedCoordinator leader =
+        new ScriptedCoordinator(job -> job, sink -> sink.setConsumer(true));
     leader.commitBlob(100);
     leader.commitBlob(100);
     return leader;
   }
 
-  private static OpenReaderResponse openReader(ScriptedCoordinator leader, List<Long> positionEpochs) {
+  private static OpenReaderResponse openReader(
+      ScriptedCoordinator leader, List<Long> positionEpochs) {
     Request.Builder open = Request.newBuilder();
     open.getOpenReaderBuilder()
         .setLogId(ScriptedCoordinator.LOG_ID)

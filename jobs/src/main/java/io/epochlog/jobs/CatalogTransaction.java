@@ -1,8 +1,5 @@
 package io.epochlog.jobs;
 
-import io.epochlog.rpc.proto.SinkSpec;
-import io.epochlog.rpc.proto.NewSink;
-import java.util.List;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.SourceFactory;
@@ -15,6 +12,9 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
+import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.SinkSpec;
+import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,12 +1,10 @@
 package io.epochlog.simulation;
 
 import io.epochlog.client.memory.MemoryBudget;
-import io.epochlog.client.writer.BufferOptions;
-import io.epochlog.worker.source.SourceOptions;
 import io.epochlog.client.stream.ReaderOptions;
-import java.util.List;
-import io.epochlog.core.id.VnodeRange;
+import io.epochlog.client.writer.BufferOptions;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SubmitJobRequest;
@@ -16,8 +14,10 @@ import io.epochlog.simulation.model.Observer;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
+import io.epochlog.worker.source.SourceOptions;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** A combining sink catches up, and its tasks crash or are rescaled within pipelined passes. */

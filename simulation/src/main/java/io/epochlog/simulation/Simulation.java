@@ -94,7 +94,11 @@ final class Simulation {
     this.world = world;
     draws = world.getDraws();
     hasInfrastructureFaults =
-        hasLastingFault || hasStaleAnswers || hasPipelinedPasses || model == FaultModel.UPGRADE || draws.drawChance(0.85);
+        hasLastingFault
+            || hasStaleAnswers
+            || hasPipelinedPasses
+            || model == FaultModel.UPGRADE
+            || draws.drawChance(0.85);
     if (hasSparseJob) {
       cluster = SparseJobFaults.createCluster(world, seed);
     } else if (hasPipelinedPasses) {

@@ -68,7 +68,14 @@ class SimulationTest {
       case WORKER_FAULT -> LongStream.range(0, WorkerFaults.getKindCount());
       case WORKER_SHORTAGE -> LongStream.range(0, 1);
       case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());
-      case CONSUMER_BARRIERS, ORDER_BARRIERS, PIPELINED_PASSES, RESTORES, REWINDS, ROLLBACK, STALE_ANSWERS, UPGRADE ->
+      case CONSUMER_BARRIERS,
+          ORDER_BARRIERS,
+          PIPELINED_PASSES,
+          RESTORES,
+          REWINDS,
+          ROLLBACK,
+          STALE_ANSWERS,
+          UPGRADE ->
           LongStream.range(0, 30);
       case CONSUMER, KEY_ORDER, RAFT -> LongStream.range(0, 100);
     };

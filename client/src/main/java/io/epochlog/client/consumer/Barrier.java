@@ -39,6 +39,7 @@ public final class Barrier {
 
   /** Returns a short text from which a later reader can start, also with other vnodes. */
   public String getPosition() {
-    return Positions.formatPosition(sinkId, historyId, points) + Positions.formatFingerprint(fingerprint);
+    return Positions.formatPosition(sinkId, historyId, points)
+        + Positions.formatFingerprint(fingerprint);
   }
 }

@@ -125,11 +125,19 @@ public final class LogReader implements AutoCloseable {
                 WorkerIdentity.newBuilder()
                     .setNodeId("external")
                     .setIncarnation(runtime.createRandom().nextLong()));
-    config.positions().forEach(position -> Positions.findFingerprintEpoch(position).ifPresent(request::addPositionEpochs));
+    config
+        .positions()
+        .forEach(
+            position ->
+                Positions.findFingerprintEpoch(position).ifPresent(request::addPositionEpochs));
     opened = sendRequest(Request.newBuilder().setOpenReader(request)).getOpenReader();
     for (String position : config.positions()) {
       Positions.checkHistory(
-          position, consumer.getSinkId(), vnodes, opened.getAcceptedLossesList(), opened.getFingerprintsByEpochMap());
+          position,
+          consumer.getSinkId(),
+          vnodes,
+          opened.getAcceptedLossesList(),
+          opened.getFingerprintsByEpochMap());
     }
     id =
         SinkTaskId.newBuilder()

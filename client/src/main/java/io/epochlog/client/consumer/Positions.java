@@ -1,7 +1,5 @@
 package io.epochlog.client.consumer;
 
-import java.util.OptionalLong;
-import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -13,16 +11,18 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The text of a position: the consumer's id, {@code .HISTORY} after an accepted loss of
- * checkpoints, and {@code /START-END@EPOCH} for each run of vnodes. The fingerprint of the
- * highest epoch's checkpoint may follow in the form of an empty run, which release 0.4.0 ignores.
+ * checkpoints, and {@code /START-END@EPOCH} for each run of vnodes. The fingerprint of the highest
+ * epoch's checkpoint may follow in the form of an empty run, which release 0.4.0 ignores.
  */
 final class Positions {
   private static final Pattern RUN_PATTERN = Pattern.compile("(\\d{1,5})-(\\d{1,5})@(\\d{1,18})");

@@ -1,11 +1,5 @@
 package io.epochlog.client.consumer;
 
-import io.epochlog.rpc.proto.PollLogResponse;
-import io.epochlog.rpc.proto.ObservedCheckpoint;
-import java.util.List;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Collections;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -19,7 +13,9 @@ import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import io.epochlog.rpc.proto.OpenReaderResponse;
+import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReportReaderRequest;
 import io.epochlog.rpc.proto.ReportReaderResponse;
 import io.epochlog.rpc.proto.Request;
@@ -27,8 +23,12 @@ import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -156,9 +156,7 @@ public final class ReaderSession {
 
   /** Returns the request that commits {@code barrier}. Thread-safe. */
   public Request.Builder createCommit(Barrier barrier) {
-    return Request.newBuilder()
-        .setReportReader(
-            createReport().setCommit(barrier.points));
+    return Request.newBuilder().setReportReader(createReport().setCommit(barrier.points));
   }
 
   boolean isPaused() {
@@ -189,14 +187,17 @@ public final class ReaderSession {
   }
 
   private ReportReaderRequest.Builder createReport() {
-    return ReportReaderRequest.newBuilder().setSinkTask(id).addAllObservedCheckpoints(observedCheckpoints);
+    return ReportReaderRequest.newBuilder()
+        .setSinkTask(id)
+        .addAllObservedCheckpoints(observedCheckpoints);
   }
 
   private Barrier createBarrier(TruncationPoints points) {
     long lastEpoch = Collections.max(points.getEpochsList());
     fingerprintsByEpoch.headMap(lastEpoch).clear();
     Barrier barrier =
-        new Barrier(id.getSinkId(), historyId, points, fingerprintsByEpoch.getOrDefault(lastEpoch, 0L));
+        new Barrier(
+            id.getSinkId(), historyId, points, fingerprintsByEpoch.getOrDefault(lastEpoch, 0L));
     barrierEpoch = barrier.getEpoch();
     return barrier;
   }
@@ -227,9 +228,7 @@ public final class ReaderSession {
     context
         .loop()
         .handleOutcome(
-            context.sendRequest(
-                Request.newBuilder()
-                    .setReportReader(createReport())),
+            context.sendRequest(Request.newBuilder().setReportReader(createReport())),
             response -> {
               directives = response.getReportReader();
               log.setMaxHistoricalReadBytes(directives.getMaxHistoricalReadBytes());

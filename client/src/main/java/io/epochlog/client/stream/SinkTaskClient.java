@@ -1,7 +1,5 @@
 package io.epochlog.client.stream;
 
-import io.epochlog.rpc.proto.ObservedCheckpoint;
-import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.primitives.Longs;
@@ -11,10 +9,10 @@ import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.id.LogId;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.ObservedCheckpoint;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.Request;
-import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -296,7 +295,8 @@ public final class SinkTaskClient {
             .setAfterEpoch(afterEpoch)
             .setSkippedEpoch(skippedEpoch)
             .setShared(shared);
-    List<ObservedCheckpoint> observed = pollListener == null ? List.of() : checkpoints.listCheckpoints();
+    List<ObservedCheckpoint> observed =
+        pollListener == null ? List.of() : checkpoints.listCheckpoints();
     return context
         .sendRequest(Request.newBuilder().setPollLog(poll.addAllObservedCheckpoints(observed)))
         .thenApply(

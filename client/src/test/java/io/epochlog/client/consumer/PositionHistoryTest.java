@@ -1,6 +1,5 @@
 package io.epochlog.client.consumer;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AcceptedLoss;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +35,9 @@ class PositionHistoryTest {
   @CsvSource({"0, 6", "100, 10", "150, 7"})
   void refusesAPositionInLostCheckpoints(long historyId, long epoch) {
     assertThatThrownBy(
-            () -> Positions.checkHistory(formatPosition(historyId, epoch), "sink", VNODES, LOSSES, Map.of()))
+            () ->
+                Positions.checkHistory(
+                    formatPosition(historyId, epoch), "sink", VNODES, LOSSES, Map.of()))
         .hasMessageContaining("coordinators have lost");
   }
 

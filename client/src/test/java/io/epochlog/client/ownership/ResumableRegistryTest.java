@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.ShardListCheck.ShardWriters;
+import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
-import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.WriterRecord;
-import io.epochlog.client.ownership.ShardListCheck.ShardWriters;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -52,7 +52,8 @@ class ResumableRegistryTest {
     try {
       for (int index = 0; index < SHARD_COUNT; index += 2) {
         assertThat(registry.readWriters(index).logIds()).containsExactly("log-" + index);
-        registry.writeRegistration(WriterRecord.newBuilder().setShardIndex(index + 1).build(), true);
+        registry.writeRegistration(
+            WriterRecord.newBuilder().setShardIndex(index + 1).build(), true);
       }
       return true;
     } catch (SinkException timeout) {

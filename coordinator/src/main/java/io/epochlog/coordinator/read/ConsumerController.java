@@ -1,12 +1,10 @@
 package io.epochlog.coordinator.read;
 
-import io.epochlog.rpc.proto.TruncationPoints;
-import com.google.common.collect.Iterables;
-import java.util.Collections;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.plan.PlannedSinkTask;
@@ -29,9 +27,11 @@ import io.epochlog.rpc.proto.OpenReaderRequest;
 import io.epochlog.rpc.proto.OpenReaderResponse;
 import io.epochlog.rpc.proto.ReportReaderRequest;
 import io.epochlog.rpc.proto.ReportReaderResponse;
+import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

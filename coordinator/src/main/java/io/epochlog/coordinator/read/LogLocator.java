@@ -154,7 +154,9 @@ public final class LogLocator {
   void requireCheckpoints(List<ObservedCheckpoint> observed) {
     if (observed.stream().anyMatch(this::lacksCheckpoint)) {
       throw createError(
-          ErrorCode.FENCED, "job %s lacks a checkpoint that the reader has seen", log.getSpec().getName());
+          ErrorCode.FENCED,
+          "job %s lacks a checkpoint that the reader has seen",
+          log.getSpec().getName());
     }
   }
 

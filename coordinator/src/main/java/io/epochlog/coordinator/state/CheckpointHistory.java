@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import java.util.OptionalLong;
 import static io.epochlog.coordinator.state.CheckpointChunk.packRecords;
 import static io.epochlog.coordinator.state.CheckpointChunk.unpackRecords;
 
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedCollection;
 import java.util.function.ToLongFunction;
 

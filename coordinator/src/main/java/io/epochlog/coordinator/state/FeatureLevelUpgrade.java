@@ -1,10 +1,10 @@
 package io.epochlog.coordinator.state;
 
-import io.epochlog.coordinator.state.sink.SinkState;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.job.EncryptionChanges;
+import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
 
 /** Applies the command that raises the feature level. The leader has validated it. */

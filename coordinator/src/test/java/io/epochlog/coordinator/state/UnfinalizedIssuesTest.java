@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.state;
 
-import io.epochlog.rpc.proto.NewSink;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.coordinator.proto.Command;
@@ -11,7 +9,9 @@ import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.testing.ExpectedFailure;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** The known issues of a cluster whose upgrade is not finalized. */

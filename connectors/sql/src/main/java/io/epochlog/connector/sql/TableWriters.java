@@ -99,7 +99,10 @@ final class TableWriters {
   String describeTakeover(SinkClaim claim) {
     return writers.stream()
         .takeWhile(writer -> !writer.getSinkId().equals(claim.sinkId()))
-        .filter(writer -> writer.belongsTo(claim.logId()) && !knownSinks.containsSink(writer.record().getSinkId()))
+        .filter(
+            writer ->
+                writer.belongsTo(claim.logId())
+                    && !knownSinks.containsSink(writer.record().getSinkId()))
         .findFirst()
         .map(
             successor ->

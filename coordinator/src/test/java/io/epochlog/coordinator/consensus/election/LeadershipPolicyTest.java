@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.consensus.election;
 
-import io.epochlog.testing.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.DelaySummary;
@@ -9,6 +8,7 @@ import io.epochlog.rpc.proto.MemberReport;
 import io.epochlog.rpc.proto.NodeCounts;
 import io.epochlog.rpc.proto.RaftLogPosition;
 import io.epochlog.rpc.proto.RaftMemberState;
+import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -1,7 +1,5 @@
 package io.epochlog.worker.sink.backlog;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.VnodeProgress;
@@ -26,6 +24,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads a sink task's rows into its {@link CombinedBacklog} for as long as that saves the sink
