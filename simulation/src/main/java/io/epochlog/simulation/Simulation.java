@@ -99,16 +99,7 @@ final class Simulation {
             || hasPipelinedPasses
             || model == FaultModel.UPGRADE
             || draws.drawChance(0.85);
-    if (hasSparseJob) {
-      cluster = SparseJobFaults.createCluster(world, seed);
-    } else if (hasPipelinedPasses) {
-      cluster = PipelinedPassFaults.createCluster(world);
-    } else if (hasWorkerFaults) {
-      cluster = WorkerFaults.createCluster(world, hasWorkerShortage);
-    } else {
-      cluster =
-          hasBlobNodeFaults ? BlobNodeFaults.createCluster(world) : new SimulatedCluster(world);
-    }
+    cluster = createCluster(world, model, seed);
     admin = new Administrator(world, cluster.config);
     RowsCommitOnceInOrder output = new RowsCommitOnceInOrder(world);
     List.of(
@@ -158,6 +149,17 @@ final class Simulation {
         hasBlobNodeFaults
             ? new BlobNodeFaults(scenario.saltSeed(seed), world, cluster, admin, recovery)
             : null;
+  }
+
+  private static SimulatedCluster createCluster(World world, FaultModel model, long seed) {
+    return switch (model) {
+      case SPARSE_JOB -> SparseJobFaults.createCluster(world, seed);
+      case PIPELINED_PASSES -> PipelinedPassFaults.createCluster(world);
+      case WORKER_FAULT, WORKER_SHORTAGE ->
+          WorkerFaults.createCluster(world, model == FaultModel.WORKER_SHORTAGE);
+      case BLOB_NODE_FAULT -> BlobNodeFaults.createCluster(world);
+      default -> new SimulatedCluster(world);
+    };
   }
 
   static SeedResult runSeed(Scenario scenario, long seed) {
