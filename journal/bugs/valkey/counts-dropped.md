@@ -12,4 +12,4 @@
 
 **Cost.** One `HKEYS` for each script with counts, and one `HGET` for each further location of a sum that is 0. Deleting from a shared hash blocks the server once for its length. Not measured.
 
-**Test.** `SuccessionTest.deletesOnlyTheCountsOfItsOwnKeySpace`, `continuesTheCountsOfASinkWithOtherSums`, `continuesCountsThatOnlyOneOfTwoQueriesSelects`
+**Test.** `SumCountsTest.deletesOnlyTheCountsOfItsOwnKeySpace`, `continuesTheCountsOfASinkWithOtherSums`, `continuesCountsThatOnlyOneOfTwoQueriesSelects`

@@ -33,15 +33,19 @@ end
 -- A row has the value of each column, or false for null. The internal counts are the last columns.
 local keys, key_count, rows, deletes = {}, 0, {}, {}
 
--- The results of examine_key. The stored counts of a replayed key are obsolete.
-local list_entries, missing_keys, replayed_keys = {}, {}, {}
+-- The results of examine_key.
+local list_entries, missing_keys = {}, {}
 
-local function is_count_zero(key, column, subject)
-  local count = rows[key][column]
-  if #other_locations > 0 then
-    count = add_integers(count, read_other_count(key, subject, replayed_keys[key]))
+local function check_absent_fields(key, row)
+  if stored_entries[key] then
+    local entry, is_missing = examine_key(key, row)
+    list_entries[key] = entry
+    if is_missing then missing_keys[#missing_keys + 1] = key end
   end
-  return count == '0'
+  if reset_keys[key] or has_obsolete_counts(key, row) then
+    reset_keys[key] = true
+    for column = field_count + 1, column_count do row[column] = false end
+  end
 end
 
 -- Applies changes to the rows, and returns an error reply or nil.
@@ -58,12 +62,8 @@ local function merge_changes(changes)
           .. '. SCAN with MATCH and TYPE finds a key of another type; delete or rename it')
       end
       if not has_permission('HSET', key, '', '') then return refuse_command('HSET') end
-      if stored_entries[key] and not find_field(row) then
-        local entry, is_missing, is_replayed = examine_key(key)
-        list_entries[key], replayed_keys[key] = entry, is_replayed or nil
-        if is_missing then missing_keys[#missing_keys + 1] = key end
-      end
-      if has_counts and not replayed_keys[key] then split_counts(counts_key, key, row) end
+      if has_counts then split_counts(counts_key, key, row) end
+      if not is_upsert and not find_field(row) then check_absent_fields(key, row) end
       key_count = key_count + 1
       keys[key_count], rows[key] = key, row
     end
@@ -92,8 +92,7 @@ local function merge_changes(changes)
       for index = 1, #sum_counts, 3 do
         local column = sum_counts[index]
         local sum = row[column] or '0'
-        local is_null = not find(sum, '[^0.]') and is_count_zero(key, sum_counts[index + 1], column)
-          and not is_count_zero(key, sum_counts[index + 2], ROW_COUNT)
+        local is_null = not find(sum, '[^0.]') and has_only_nulls(key, row, index)
         if is_null and row[column] then deletes[#deletes + 1] = {'HDEL', key, field_names[column]} end
         row[column] = not is_null and sum
       end
@@ -121,7 +120,7 @@ end
 
 if #missing_keys > 0 then return report_missing_keys(missing_keys) end
 local list_assignments = plan_list_changes(keys, rows, list_entries, deletes)
-for key in pairs(replayed_keys) do
+for key in pairs(reset_keys) do
   for hash_key in pairs(count_hashes) do deletes[#deletes + 1] = {'HDEL', hash_key, key} end
 end
 

@@ -21,16 +21,49 @@ local function split_counts(hash_key, key, counts)
   return counts
 end
 
--- Returns the total of the other locations. It is needed only if a sum is 0.
-local function read_other_count(key, column, ignores_hashes)
-  local total = '0'
+-- The keys whose stored counts belong to a hash that was deleted.
+local reset_keys = {}
+
+-- column: that of this sink's part of the count in row. subject: the sum's column, or ROW_COUNT.
+local function is_count_zero(key, row, column, subject)
+  local total = row[column] or '0'
   for _, location in ipairs(other_locations) do
-    if location.column == column then
+    if location.column == subject then
       local count = location.field and call('HGET', key, location.field)
-        or location.hash_key and not ignores_hashes
+        or location.hash_key and not reset_keys[key]
           and split_counts(location.hash_key, key, {})[location.position]
       total = count and add_integers(count, total) or total
     end
   end
-  return total
+  return total == '0'
+end
+
+-- index: that of the sum in sum_counts
+local function has_values(key, row, index)
+  return not is_count_zero(key, row, sum_counts[index + 1], sum_counts[index])
+end
+
+local function has_only_nulls(key, row, index)
+  return not has_values(key, row, index)
+    and not is_count_zero(key, row, sum_counts[index + 2], ROW_COUNT)
+end
+
+-- Returns whether the internal counts show that a key rightly has none of this sink's fields.
+local function are_all_fields_null(key, row)
+  if #sum_counts < 3 * field_count or #other_locations > 0 then return false end
+  for index = 1, #sum_counts, 3 do
+    if not has_only_nulls(key, row, index) then return false end
+  end
+  return true
+end
+
+-- Returns whether the counts of a key without a hash show that it had one. With several locations,
+-- release 0.4.0 may have deleted a sum of 0 by itself, so that takes a replay permit.
+local trusts_counts = #sum_counts > 0
+  and (#other_locations == 0 or call('HLEN', replayed_key) > 0)
+local function has_obsolete_counts(key, row)
+  for index = 1, trusts_counts and #sum_counts or 0, 3 do
+    if has_values(key, row, index) then return call('HLEN', key) == 0 end
+  end
+  return false
 end

@@ -31,21 +31,21 @@ local function find_field(row)
   return false
 end
 
--- Examines a key whose hash has none of this sink's fields. Returns its entry without the replayed
--- sinks whose fields are gone, whether another client has deleted the fields of any other sink,
--- and whether only such replayed sinks have written the key.
-local function examine_key(key)
-  local entry, is_missing, is_listed = read_entry(key), false, false
+-- Examines a listed key whose hash has none of this sink's fields. Returns its entry without the
+-- replayed sinks whose fields are gone, and whether another client has deleted any other sink's.
+local function examine_key(key, row)
+  local entry, is_missing = read_entry(key), false
   for tag, field in pairs(entry) do
-    is_listed = true
-    local is_deleted = field and (columns_by_field[field] or call('HLEN', key) == 0)
-    if (is_deleted or not field) and call('HEXISTS', replayed_key, tag) == 1 then
+    local is_deleted = field and call('HLEN', key) == 0
+    if columns_by_field[field] then is_deleted = not are_all_fields_null(key, row) end
+    if is_deleted and call('HEXISTS', replayed_key, tag) == 1 then
       entry[tag] = nil
+      reset_keys[key] = call('HLEN', key) == 0 or nil
     elseif is_deleted then
       is_missing = true
     end
   end
-  return entry, is_missing, is_listed and next(entry) == nil
+  return entry, is_missing
 end
 
 -- An error must not contain a value of a row.

@@ -3,7 +3,6 @@ package io.epochlog.connector.valkey;
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ReplacementKind;
@@ -13,8 +12,6 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
-import io.epochlog.core.schema.Column;
-import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
@@ -25,11 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -220,128 +213,6 @@ class SuccessionTest extends ValkeyFixture {
   }
 
   @Test
-  void deletesOnlyTheCountsOfItsOwnKeySpace() throws Exception {
-    Schema byCard = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
-    Schema byHour = createKeyedSchema(2, "id", "hour", "total", "_row_count", "_count_total");
-    SinkDriver cards =
-        claimVnodes(catalog.submitJob(byCard, "a").addSink(createSums(byCard)).createDriver(0));
-    cards.addRow(0, "x:y", 0, 1, 1).commitRows();
-    FakeCatalog.FakeJob hours = catalog.submitJob(byHour, "a").addSink(createSums(byHour));
-    claimVnodes(hours.createDriver(0)).addRow(0, "x", 1, 5, 1, 1).commitRows();
-    hours.removeSink();
-    openClient().del("card:x:1");
-
-    claimVnodes(hours.addSink(createSums(byHour)).createDriver(0))
-        .addRow(0, "x", 1, null, 1, 0)
-        .commitRows();
-    cards.addRow(0, "x:y", null, 1, 0).commitRows();
-
-    assertThat(openClient().hget("card:x\\:y", "total")).isEqualTo("0");
-    assertThat(openClient().hget("card:x:1", "total")).isNull();
-  }
-
-  @Test
-  void namesTheCountsOfADeletedHashInItsAdvice() throws Exception {
-    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
-    SinkDriver driver = openDriver(createSums(schema), schema);
-    driver.addRow(0, "a", 100, 1, 1).commitRows();
-    Jedis client = openClient();
-    client.del("card:a");
-
-    String message = catchThrowable(driver.addRow(0, "a", null, 1, 0)::commitRows).getMessage();
-    Matcher deletions = Pattern.compile("HDEL (\\S+) KEY").matcher(message);
-    deletions.results().forEach(deletion -> client.hdel(deletion.group(1), "card:a"));
-    openDriver(createSums(schema), schema).addRow(0, "a", null, 1, 0).commitRows();
-
-    assertThat(client.hget("card:a", "total")).isNull();
-    assertThat(message).contains("UNLINK epochlog:missing-keys");
-  }
-
-  @Test
-  void continuesTheCountsOfASinkWithOtherSums() throws Exception {
-    Schema first = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
-    Schema second =
-        createKeyedSchema(1, "id", "fees", "total", "_row_count", "_count_fees", "_count_total");
-    SinkDriver earlier =
-        claimVnodes(catalog.submitJob(first, "a").addSink(createSums(first)).createDriver(0));
-    earlier.addRow(0, "zero", 0, 1, 1).addRow(0, "null", 5, 1, 1).commitRows();
-    // Release 0.4.0 has no registry.
-    openClient().del(CountLayouts.formatRegistryKey(new KeySpace("card:", 1)));
-
-    claimVnodes(catalog.submitJob(second, "b").addSink(createSums(second)).createDriver(0))
-        .addRow(0, "zero", null, null, 1, 0, 0)
-        .addChange(Operation.UPDATE_BEFORE, 0, "null", null, 5, 1, 0, 1)
-        .addChange(Operation.UPDATE_AFTER, 0, "null", null, null, 1, 0, 0)
-        .addRow(0, "later", null, 0, 1, 0, 1)
-        .commitRows();
-    earlier.addRow(0, "later", null, 1, 0).commitRows();
-
-    assertThat(List.of("zero", "null", "later"))
-        .map(key -> openClient().hget("card:" + key, "total"))
-        .containsExactly("0", null, "0");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "_row_count, _count_total, _row_count, values",
-    "_row_count, values, _row_count, _count_total",
-    "_row_count, _count_total, rows, _count_total",
-    "rows, _count_total, _row_count, _count_total",
-    "rows, values, renamed_rows, renamed_values",
-    "rows, values, rows, values"
-  })
-  void continuesCountsThatOnlyOneOfTwoQueriesSelects(
-      String firstRows, String firstValues, String secondRows, String secondValues)
-      throws Exception {
-    CountedSum first = openCountedSum("a", firstRows, firstValues);
-    first.addRow(Operation.INSERT, "zero", 0).addRow(Operation.INSERT, "null", 5);
-    first.addRow(Operation.INSERT, "null", null).driver.commitRows();
-
-    CountedSum second = openCountedSum("b", secondRows, secondValues);
-    second.addRow(Operation.INSERT, "zero", null).addRow(Operation.DELETE, "null", 5);
-    second.addRow(Operation.INSERT, "later", 0).addRow(Operation.INSERT, "empty", null);
-    second.driver.commitRows();
-    first.addRow(Operation.INSERT, "later", null).addRow(Operation.DELETE, "empty", null);
-    first.driver.commitRows();
-
-    assertThat(List.of("zero", "null", "later", "empty"))
-        .map(key -> openClient().hget("card:" + key, "total"))
-        .containsExactly("0", null, "0", "0");
-  }
-
-  @Test
-  void rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob() throws Exception {
-    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
-    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
-    claimVnodes(dropped.createDriver(0))
-        .addRow(0, "own", 5, 1, 1)
-        .addRow(0, "null", null, 1, 0)
-        .addRow(0, "shared", 5, 1, 1)
-        .commitRows();
-    FakeCatalog.FakeJob other = catalog.submitJob(schema, "b").addSink(createSums(schema));
-    claimVnodes(other.createDriver(0))
-        .addRow(0, "other", 1, 1, 1)
-        .addRow(0, "shared", 1, 1, 1)
-        .commitRows();
-    other.replaceSink(createSums(schema), ReplacementKind.REPLACED);
-    dropped.dropJob();
-    Jedis client = openClient();
-    client.del("card:own", "card:shared");
-    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(createSums(schema));
-    job.allowReplay();
-
-    SinkDriver driver = claimVnodes(job.createDriver(0));
-    driver.addRow(0, "own", 5, 1, 1).addRow(0, "null", null, 1, 0).commitRows();
-    assertThat(client.hget("card:own", "total")).isEqualTo("5");
-    driver.addRow(0, "own", null, 1, 0).addChange(Operation.DELETE, 0, "own", 5, 1, 1);
-    driver.addChange(Operation.DELETE, 0, "null", null, 1, 0).commitRows();
-    assertThat(client.hget("card:own", "total")).isNull();
-    assertThat(client.hget("card:null", "total")).isEqualTo("0");
-
-    assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "shared", 5, 1, 1)::commitRows);
-  }
-
-  @Test
   void stopsAtADeletedHashOfAReplacedSinkDespiteAReplayPermit() throws Exception {
     FakeCatalog.FakeJob job =
         catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(QueryColumn.Aggregate.SUM));
@@ -505,64 +376,5 @@ class SuccessionTest extends ValkeyFixture {
             Arrays.stream(databases)
                 .mapToObj(index -> server.getUrl() + "/" + index)
                 .toArray(String[]::new));
-  }
-
-  /** The column {@code id} is a string, and the others are integers. */
-  private static Schema createKeyedSchema(int keyCount, String... names) {
-    return new Schema(
-        Arrays.stream(names)
-            .map(name -> new Column(name, ColumnType.parse(name.equals("id") ? "string" : "int64")))
-            .toList(),
-        List.of(names).subList(0, keyCount));
-  }
-
-  /** The driver of a sink with the columns {@code id} and {@code total}, and two counts. */
-  private record CountedSum(SinkDriver driver, boolean isRowCountFirst) {
-    CountedSum addRow(Operation operation, String key, @Nullable Integer value) {
-      int count = value == null ? 0 : 1;
-      driver.addChange(
-          operation, 0, key, value, isRowCountFirst ? 1 : count, isRowCountFirst ? count : 1);
-      return this;
-    }
-  }
-
-  /** A count is internal if its name starts with an underscore. */
-  private CountedSum openCountedSum(String splitId, String rowCountName, String valueCountName)
-      throws SinkException {
-    boolean isRowCountFirst = valueCountName.startsWith("_") || !rowCountName.startsWith("_");
-    Schema schema =
-        isRowCountFirst
-            ? createKeyedSchema(1, "id", "total", rowCountName, valueCountName)
-            : createKeyedSchema(1, "id", "total", valueCountName, rowCountName);
-    ConnectorOptions options = createSums(schema, rowCountName, _ -> valueCountName);
-    return new CountedSum(
-        claimVnodes(catalog.submitJob(schema, splitId).addSink(options).createDriver(0)),
-        isRowCountFirst);
-  }
-
-  private ConnectorOptions createSums(Schema schema) {
-    return createSums(schema, "_row_count", name -> "_count_" + name);
-  }
-
-  /** Plans a nullable sum for each column outside the key that is no count. */
-  private ConnectorOptions createSums(
-      Schema schema, String rowCountName, UnaryOperator<String> valueCountNameBySum) {
-    QueryPlan.Builder plan = QueryPlan.newBuilder();
-    plan.getGroupingBuilder().setAcceptsRetractions(true);
-    for (Column column : schema.columns()) {
-      QueryColumn.Builder planned = plan.addColumnsBuilder().setName(column.name());
-      String valueCountName = valueCountNameBySum.apply(column.name());
-      boolean isInternal = column.name().startsWith("_");
-      if (isInternal || List.of(rowCountName, valueCountName).contains(column.name())) {
-        planned.setAggregate(QueryColumn.Aggregate.COUNT).setInternal(isInternal);
-      } else if (!schema.key().contains(column.name())) {
-        planned
-            .setAggregate(QueryColumn.Aggregate.SUM)
-            .getSumCountsBuilder()
-            .setRowCountIndex(schema.findColumnIndex(rowCountName))
-            .setValueCountIndex(schema.findColumnIndex(valueCountName));
-      }
-    }
-    return createOptions(server.getUrl()).withQuery(plan.build());
   }
 }

@@ -19,6 +19,7 @@ import io.epochlog.testing.ValkeyServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -62,6 +63,15 @@ abstract class ValkeyFixture {
       columns.add(new Column("v" + (columns.size() - 1), ColumnType.parse(type)));
     }
     return new Schema(columns, List.of("id"));
+  }
+
+  /** The column {@code id} is a string, and the others are integers. */
+  static Schema createKeyedSchema(int keyCount, String... names) {
+    return new Schema(
+        Arrays.stream(names)
+            .map(name -> new Column(name, ColumnType.parse(name.equals("id") ? "string" : "int64")))
+            .toList(),
+        List.of(names).subList(0, keyCount));
   }
 
   static void assertFailure(SinkException.Kind kind, String message, ThrowingCallable call) {
