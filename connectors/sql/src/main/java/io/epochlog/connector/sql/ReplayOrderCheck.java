@@ -86,7 +86,8 @@ record ReplayOrderCheck(TargetLocation location, SqlSinkOptions options, SinkCla
     }
     boolean lacksRows =
         inspectFormerTarget(former, formerOptions, hasSameId, isSuspected).orElse(isSuspected);
-    if (!lacksRows && progress == Progress.BEHIND) {
+    // The replay may have ended since the first reading.
+    if (!lacksRows && readProgress(former, location) == Progress.BEHIND) {
       recordOvertaking(former);
     }
     return lacksRows;
