@@ -10,6 +10,8 @@
 
 **Shared keys.** Another independent model tester then limited an `increment` sink whose keys were in eight files to 1,000 rows a second, and got 48 and 181. Its tasks deadlocked, were serialized, and paced their writes under that lock, so the others exceeded `lock_timeout`. A claim now reports whether the sink is serialized or the task has had a timeout at a row lock, and such a connection waits in advance. The tester's case then committed 1,125 rows a second, as with one connection. Waiting in advance in every `increment` sink would have brought the bursts back.
 
+**SQLite.** The same tester saw a limited SQLite sink of 16 vnodes hold the file's write lock for about 25 s at a time, and another job's sink in that file fell 90 s behind. SQLite now always waits in advance, and that sink had no lag.
+
 **Cost.** Such groups reach the server in bursts of one transaction. After a slow call, a task may write 4 s of its share at once. The mean rate keeps to the limit.
 
 **Test.** `SinkRateLimitTest`, `LockConflictTest`, `PostgresLockContract.reportsLockConflictsAfterATimeoutOnlyAtARowLock`

@@ -15,9 +15,9 @@ public interface ChangeWriting {
   }
 
   /**
-   * Returns whether the sink's transactions wait for each other's locks. A transaction of changes
-   * then waits for the rate limit before it begins, and not between its writes. Called after the
-   * claim.
+   * Returns whether other transactions wait for the locks of this connection's. A transaction of
+   * changes then waits for the rate limit before it begins, and not between its writes. Called
+   * after the claim.
    */
   default boolean hasLockConflicts() throws SinkException {
     return false;

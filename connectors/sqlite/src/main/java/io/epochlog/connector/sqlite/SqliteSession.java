@@ -201,6 +201,12 @@ final class SqliteSession implements SqlSession {
         "ALTER TABLE %s RENAME TO %s".formatted(source, TableName.quoteIdentifier(target.name())));
   }
 
+  /** A transaction excludes every other writer of the file. */
+  @Override
+  public boolean hasLockConflicts() {
+    return true;
+  }
+
   @Override
   public ShardReader getShardReader() {
     return new SqliteShardReader(files);

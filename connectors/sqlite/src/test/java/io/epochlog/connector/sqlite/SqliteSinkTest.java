@@ -427,6 +427,11 @@ final class SqliteSinkTest extends SqlValidRowContract {
   }
 
   @Test
+  void reportsLockConflictsBecauseATransactionLocksTheFile() throws Exception {
+    assertThat(openDriver(1).getConnection().hasLockConflicts()).isTrue();
+  }
+
+  @Test
   void requiresEveryRowForLatestValuesOfInexactKeys() throws Exception {
     executeSql("CREATE TABLE events (id text COLLATE NOCASE PRIMARY KEY, hits integer, name text)");
     Schema schema = createSchema("id string", "hits int64", "name string");
