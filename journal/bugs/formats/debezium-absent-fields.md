@@ -18,3 +18,5 @@ The search for that event is bounded, but no row depends on the bound: without e
 **The doubled row.** The first version saved every event that waited for the search. `ChangeEventDecoder` removed its rows at a rejection, but not at a `DecoderUnavailableException`. That bug was in 0.3.0 too: it checks an insert's record key after appending the row, so an Avro event whose key schema was not fetched yet gave `INSERT 1; INSERT 1`. `upsert` hid it from `DebeziumIT`. The decoder fixture now asserts that no waiting record leaves a row.
 
 **Test.** `AbsentFieldTest`, of which 5 of 11 cases failed before, and `ConnectRecordTest.appendsOneRowForAnEventWhoseKeySchemaIsNotFetchedYet`.
+
+**A repeated event after a snapshot.** An independent model tester killed Kafka Connect after `ADD COLUMN` and a snapshot. It repeated an update without the column, which stopped its partition for good, because the preceding snapshot had a value there. The offset now has that snapshot's position, and an older event needs only the usual later one. Test: `AbsentFieldTest.passesARepeatedEventFromBeforeASnapshotWithTheAddedColumn`, which failed before.

@@ -62,7 +62,7 @@ final class ChangeEventDecoder {
     this.placeholders = placeholders;
     nullToasts = new NullToastCheck(schema, format);
     fieldHistories = new FieldHistoryCheck(schema, format);
-    versions = new EventVersions(schema, format);
+    versions = new EventVersions(schema, format, fieldHistories::readPosition);
     this.metadata = metadata;
     this.keyColumns = keyColumns;
     options = format.getDebezium();

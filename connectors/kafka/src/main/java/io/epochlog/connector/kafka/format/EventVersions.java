@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.format;
 
+import java.util.function.Function;
+import java.util.OptionalLong;
 import com.google.common.base.Suppliers;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
@@ -32,28 +34,16 @@ final class EventVersions {
   /** Marks the delete of a primary key, which an insert with the same position follows. */
   private static final String NEW_KEY_HEADER = "__debezium.newkey";
 
-  /** The first element of {@code source.sequence} is the position of the last commit. */
-  private static final Pattern SEQUENCE_PATTERN = Pattern.compile("\\[\"(\\d{1,18})\",.*");
-
-  private static final Schema SEQUENCE_SCHEMA =
-      new Schema(List.of(new Column("sequence", ColumnType.STRING)), List.of());
-
   private record VersionColumn(int index, boolean isLsn) {}
 
   private final List<VersionColumn> columns;
-  private final RowBatch sequence = new RowBatch(SEQUENCE_SCHEMA);
-  private final Supplier<PayloadDecoder> sequences;
+  private final Function<SourceRecord, OptionalLong> positionReader;
   private final boolean allowsOtherKey;
   private final boolean appliesOverlappingDeletes;
 
-  EventVersions(Schema schema, RecordFormat format) {
-    FieldTarget source =
-        ChangeEventDecoder.selectFields(Map.of("sequence", new FieldTarget.Leaf(0)));
-    sequences =
-        Suppliers.memoize(
-            () ->
-                format.createValueDecoder(
-                    SEQUENCE_SCHEMA, ChangeEventDecoder.selectFields(Map.of("source", source))));
+  /** {@code positionReader} is {@link FieldHistoryCheck#readPosition}. */
+  EventVersions(Schema schema, RecordFormat format, Function<SourceRecord, OptionalLong> positionReader) {
+    this.positionReader = positionReader;
     allowsOtherKey = format.allowsOtherKey();
     appliesOverlappingDeletes = format.getDebezium().appliesOverlappingDeletes();
     columns =
@@ -77,6 +67,7 @@ final class EventVersions {
    */
   void handleRows(SourceRecord record, String operation, RowBatch output, int firstRow) {
     SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
+    snapshot.beginEvent(record.getOffset());
     for (VersionColumn column : columns) {
       ColumnVector values = output.getColumn(column.index());
       if (column.isLsn() && operation.equals("r") && values.isNull(firstRow)) {
@@ -114,17 +105,10 @@ final class EventVersions {
       snapshot.recordMissingVersion(column);
       return;
     }
-    sequence.clear();
-    RowBuilder builder = sequence.beginRow();
-    int start = record.getValueStart();
-    sequences
-        .get()
-        .decodePayload(builder, record.getData(), start, start + record.getValueLength());
-    builder.endRow(Operation.INSERT, 0);
-    Matcher matcher = SEQUENCE_PATTERN.matcher(sequence.getColumn(0).getString(0));
-    if (matcher.matches() && values.getDefinition().type().equals(ColumnType.INT64)) {
+    OptionalLong position = positionReader.apply(record);
+    if (position.isPresent() && values.getDefinition().type().equals(ColumnType.INT64)) {
       values.setNullFlags(row, new long[] {1}, 1);
-      values.getLongVector(0)[row] = Long.parseLong(matcher.group(1));
+      values.getLongVector(0)[row] = position.getAsLong();
     }
   }
 
@@ -132,6 +116,11 @@ final class EventVersions {
     return allowsOtherKey
         && operation.equals("d")
         && record.getHeaders().stream().anyMatch(header -> header.key().equals(NEW_KEY_HEADER));
+  }
+
+  static boolean hasVersionColumn(Schema schema, RecordFormat format) {
+    return Arrays.stream(format.getMapping().findColumns(schema, RecordFormat.EVENT_ROOT))
+        .anyMatch(index -> isVersion(schema, format, schema.getColumn(index)));
   }
 
   private static boolean isVersion(Schema schema, RecordFormat format, Column column) {

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.format;
 
+import java.util.regex.Matcher;
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Suppliers;
@@ -37,15 +39,20 @@ final class FieldHistoryCheck {
   private static final String OLD_KEY_HEADER = "__debezium.oldkey";
 
   private static final Pattern BASE64_PATTERN = Pattern.compile("[\\w+/=-]+");
+
+  /** The first element of {@code source.sequence}, an array that the decoder may leave quoted. */
+  private static final Pattern LAST_COMMIT_PATTERN = Pattern.compile("\"?\\[\\\\?\"(\\d{1,18})\\D");
+
   private static final int BEFORE_COLUMN = 0;
   private static final int LSN_COLUMN = 1;
   private static final int TIME_COLUMN = 2;
+  private static final int SEQUENCE_COLUMN = 3;
   private static final Schema EVENT_SCHEMA =
       new Schema(
           List.of(
               new Column("before", ColumnType.JSON),
               new Column("lsn", ColumnType.JSON),
-              new Column("ts_ms", ColumnType.JSON)),
+              new Column("ts_ms", ColumnType.JSON), new Column("sequence", ColumnType.JSON)),
           List.of());
 
   private final Schema schema;
@@ -77,7 +84,7 @@ final class FieldHistoryCheck {
                             "lsn",
                             new FieldTarget.Leaf(LSN_COLUMN),
                             "ts_ms",
-                            new FieldTarget.Leaf(TIME_COLUMN))))));
+                            new FieldTarget.Leaf(TIME_COLUMN), "sequence", new FieldTarget.Leaf(SEQUENCE_COLUMN))))));
     for (int index = 0; index < schema.getColumnCount(); index++) {
       String name = findFieldName(format.getMapping().getPath(schema.getColumn(index)));
       // Protobuf does not distinguish a null field from an absent one.
@@ -142,6 +149,19 @@ final class FieldHistoryCheck {
         (BitSet) presentColumns.clone());
   }
 
+  /** Returns an event's {@code lsn} or, in an incremental snapshot, that of the last commit. */
+  OptionalLong readPosition(SourceRecord record) {
+    RowBatch source = readEvent(record);
+    Long lsn = findNumber(source.getColumn(LSN_COLUMN));
+    if (lsn != null) {
+      return OptionalLong.of(lsn);
+    }
+    Matcher lastCommit = LAST_COMMIT_PATTERN.matcher(source.getColumn(SEQUENCE_COLUMN).getString(0));
+    return lastCommit.lookingAt()
+        ? OptionalLong.of(Long.parseLong(lastCommit.group(1)))
+        : OptionalLong.empty();
+  }
+
   /**
    * Checks the last row of {@code output}, and then adds it to the record's history.
    *
@@ -159,18 +179,25 @@ final class FieldHistoryCheck {
         checkLargeFields(record, operation, findNullColumns(history.getLargeColumns(), output));
       }
       history.getSnapshotColumns().clear();
+      history.getSnapshotVersions().setColumnsPosition(0);
     }
     if (isUpdate) {
       history.setHasOldRows(hasOldRow);
     }
+    boolean addsSnapshotColumn = false;
     for (SourceColumn column : columns) {
       ColumnVector values = output.getColumn(column.index());
-      if (isSnapshot && !values.isNull(row)) {
+      if (isSnapshot && !values.isNull(row) && !history.getSnapshotColumns().get(column.index())) {
         history.getSnapshotColumns().set(column.index());
+        addsSnapshotColumn = true;
       }
       if (!history.getLargeColumns().get(column.index()) && isLarge(values, row)) {
         history.getLargeColumns().set(column.index());
       }
+    }
+    // A scan has a new history for each record, and checks no absent field.
+    if (addsSnapshotColumn && history.getLaterEvents() != null) {
+      history.getSnapshotVersions().setColumnsPosition(readPosition(record).orElse(0));
     }
   }
 
@@ -194,10 +221,11 @@ final class FieldHistoryCheck {
     List<String> absentNames = new ArrayList<>();
     for (SourceColumn column : columns) {
       String name = schema.getColumn(column.index()).name();
-      // A column that had a value in the preceding snapshot was not added later.
+      // A column that had a value in the preceding snapshot was not added later, unless the
+      // connector repeats an event from before that snapshot.
       if (!presentColumns.get(column.index())
           && !options.absentColumns().contains(name)
-          && (history.getSnapshotColumns().get(column.index())
+          && ((history.getSnapshotColumns().get(column.index()) && !precedesSnapshot(fields.get(), history))
               || !laterEvents.isAddedAfter(fields.get(), column.index()))) {
         absentNames.add(name);
       }
@@ -207,6 +235,11 @@ final class FieldHistoryCheck {
           "the event lacks the fields of the columns %s, as for a generated, dropped or excluded column; to store null, list them in %s and run job update, or submit a job without them and generate them in the target. If they were added to the table after this event, the partition resumes at the table's next insert or update"
               .formatted(absentNames, DebeziumOptions.ABSENT_COLUMNS));
     }
+  }
+
+  private static boolean precedesSnapshot(EventFields fields, FieldHistory history) {
+    Long lsn = fields.lsn();
+    return lsn != null && lsn < history.getSnapshotVersions().getColumnsPosition();
   }
 
   private void checkLargeFields(

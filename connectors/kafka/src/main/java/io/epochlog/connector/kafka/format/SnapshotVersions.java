@@ -15,7 +15,10 @@ import java.util.TreeMap;
 public final class SnapshotVersions {
   private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
   private boolean hasLowerSavedVersion;
+  private long columnsPosition;
   private boolean adjustsVersions;
+  private Map<Integer, Long> minVersions = Map.of();
+  private long minVersionOffset;
   private boolean mayShareKeys;
   private long tombstoneOffset = -1;
 
@@ -28,6 +31,7 @@ public final class SnapshotVersions {
     for (int count = input.readInt32(); count > 0; count--) {
       versionsByColumn.put(input.readInt32(), input.readInt64());
     }
+    columnsPosition = input.readInt64();
   }
 
   /** Writes the encoding that docs/storage-format.md describes. */
@@ -38,10 +42,11 @@ public final class SnapshotVersions {
       output.writeInt32NoTag(entry.getKey());
       output.writeInt64NoTag(entry.getValue());
     }
+    output.writeInt64NoTag(columnsPosition);
   }
 
   public boolean isEmpty() {
-    return versionsByColumn.isEmpty();
+    return versionsByColumn.isEmpty() && columnsPosition == 0;
   }
 
   /** Returns whether a change was saved with a lower version than the snapshot before it. */
@@ -70,8 +75,36 @@ public final class SnapshotVersions {
     return Collections.unmodifiableMap(versionsByColumn);
   }
 
-  /** Makes later changes get at least {@code version} in {@code column}. */
-  public void addSnapshotVersion(int column, long version) {
+  /**
+   * Makes the events from {@code firstOffset} on get at least {@code versions}, which are by column
+   * index.
+   */
+  public void setMinVersions(Map<Integer, Long> versions, long firstOffset) {
+    minVersions = versions;
+    minVersionOffset = firstOffset;
+  }
+
+  /** Precedes the other calls for the event at {@code offset}. */
+  void beginEvent(long offset) {
+    if (offset >= minVersionOffset && !minVersions.isEmpty()) {
+      minVersions.forEach(this::addSnapshotVersion);
+      minVersions = Map.of();
+    }
+  }
+
+  /**
+   * Returns the log position of the last event that has added to {@link
+   * FieldHistory#getSnapshotColumns}, or 0.
+   */
+  long getColumnsPosition() {
+    return columnsPosition;
+  }
+
+  void setColumnsPosition(long position) {
+    columnsPosition = position;
+  }
+
+  private void addSnapshotVersion(int column, long version) {
     versionsByColumn.merge(column, version, Math::max);
   }
 

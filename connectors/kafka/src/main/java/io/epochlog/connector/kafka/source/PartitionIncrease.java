@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.source.keyorder.UnreadSnapshots;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -56,12 +57,17 @@ final class PartitionIncrease {
     PlacementSample unread =
         new PlacementSample(
             options, current.schema(), PlacementClaim.intersectRules(stored, current.splits()));
-    unread.addUnreadRecords(
+    List<Long> savedOffsets =
         Lists.transform(
             options.state().getPositions(current.splits(), partitionCount),
-            PartitionPosition::offset));
+            PartitionPosition::offset);
+    unread.addUnreadRecords(savedOffsets);
     storeLargeColumns(unread.getLargeColumns());
-    storeMinVersions();
+    storeMinVersions(
+        current.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY)
+                && options.format().hasEventVersion(current.schema())
+            ? UnreadSnapshots.scanTopic(options, current.schema(), savedOffsets)
+            : UnreadSnapshots.NONE);
     boolean hasStopped = !hasReadNewPartition();
     boolean mayHideMove = mayHideMove();
     boolean keepsSourceCheck =
@@ -191,7 +197,7 @@ final class PartitionIncrease {
         .anyMatch(split -> new PartitionHistory(split.offset()).isBehind());
   }
 
-  private void storeMinVersions() {
+  private void storeMinVersions(UnreadSnapshots unread) {
     Map<Integer, Long> versionsByColumn = new TreeMap<>(stored.state().minVersions());
     for (Split split : current.splits()) {
       new PartitionHistory(split.offset())
@@ -200,11 +206,14 @@ final class PartitionIncrease {
           .getVersions()
           .forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
     }
+    unread.versionsByColumn().forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
+    // Every event of a new partition follows the increase.
+    List<Long> offsets = unread.endOffsets().stream().limit(stored.getPartitionCount()).toList();
     List<Number> numbers = new ArrayList<>();
     versionsByColumn.forEach(
         (column, version) ->
             Collections.addAll(numbers, column, LongMath.saturatedAdd(version, 1)));
-    updated = updated.withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers));
+    updated = updated.withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers)).withOption(TopicState.MIN_VERSION_OFFSETS, TopicState.formatNumbers(offsets));
   }
 
   private void storeLargeColumns(BitSet columns) {

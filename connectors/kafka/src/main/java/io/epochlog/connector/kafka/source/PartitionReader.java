@@ -114,7 +114,8 @@ final class PartitionReader {
     }
     history.getFields().setLaterEvents(laterEvents);
     SnapshotVersions versions = history.getFields().getSnapshotVersions();
-    options.state().minVersions().forEach(versions::addSnapshotVersion);
+    versions.setMinVersions(
+        options.state().minVersions(), TopicState.getOrZero(options.state().minVersionOffsets(), partition));
     versions.configureAdjustment(
         guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
         (options.format().allowsOtherKey() && options.getPartitionCount() > 1)

@@ -82,6 +82,17 @@ class AbsentFieldTest {
     }
   }
 
+  /** Kafka Connect has crashed after the snapshot, and repeats the update that preceded it. */
+  @Test
+  void passesARepeatedEventFromBeforeASnapshotWithTheAddedColumn() throws Exception {
+    sendEvents("0 r 2 v, 0 u 1, 0 u 3 v");
+    try (SourceJob job = submitJob()) {
+      job.resumeSplit(0).pollRows(1);
+
+      assertThat(pollRowsOrError(job.resumeSplit(0), 2).getLongs(0)).containsExactly(1L, 3L);
+    }
+  }
+
   @Test
   void resumesOnceAnEventHasTheAddedColumn() throws Exception {
     sendEvents("0 c 1");

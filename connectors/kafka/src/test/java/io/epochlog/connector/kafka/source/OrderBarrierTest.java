@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
@@ -400,6 +401,50 @@ class OrderBarrierTest {
       topic.sendValues(2, List.of(formatEvent("u", 1, 41)));
 
       assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(51L);
+    }
+  }
+
+  /** The update of key 1 overlaps the snapshot, and follows the increase. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "2, 1", "2, 2"})
+  void ordersAMovedKeyAfterItsUnreadSnapshotRow(int savedRowCount, int newPartition)
+      throws Exception {
+    setup.setOption("key_order_check", "sink");
+    try (SourceJob job = submitVersionedJob()) {
+      topic.sendValues(
+          0, List.of(formatEvent("c", 1, 30), formatEvent("r", 9, 50), formatEvent("r", 1, 50)));
+      topic.sendValues(1, List.of(formatEvent("r", 8, 50)));
+      List<Long> versions = new ArrayList<>(job.resumeSplit(0).pollRows(savedRowCount).getLongs(1));
+      job.close();
+      topic.addPartitions(3);
+      topic.sendValues(newPartition, List.of(formatEvent("u", 1, 40)));
+
+      job.updateJob(setup.setOption("partitions", "3"));
+
+      versions.addAll(job.resumeSplit(0).pollRows(3 - savedRowCount).getLongs(1));
+      assertThat(versions).containsExactly(30L, 50L, 50L);
+      assertThat(job.resumeSplit(newPartition).pollRows(3 - newPartition).getLongs(1)).endsWith(51L);
+    }
+  }
+
+  /** Key 1 moves between two chunks of an incremental snapshot, which the update overlaps. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void ordersAMovedKeyAfterAnEarlierChunkOfAnUnreadSnapshot(int newPartition) throws Exception {
+    setup.setOption("key_order_check", "sink");
+    try (SourceJob job = submitVersionedJob()) {
+      topic.sendValues(0, List.of(formatEvent("r", 1, 50)));
+      topic.addPartitions(3);
+      topic.sendValues(newPartition, List.of(formatEvent("u", 1, 40), formatEvent("r", 8, 60)));
+      job.updateJob(setup.setOption("partitions", "3"));
+
+      long version = job.resumeSplit(newPartition).pollRows(1).getLongs(1).getFirst();
+
+      if (newPartition == 2) {
+        assertThat(version).isGreaterThan(50);
+      } else {
+        ExpectedFailure.assertFailsWith("40L", () -> assertThat(version).isGreaterThan(50));
+      }
     }
   }
 
