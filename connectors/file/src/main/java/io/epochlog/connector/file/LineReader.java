@@ -38,6 +38,7 @@ final class LineReader implements Closeable {
   /** It is odd, so a change of one block's checksum always changes the digest. */
   private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
+  private static final byte END_OF_FILE_MARK = 0x1a;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private static final VarHandle LONG_VIEW =
@@ -222,6 +223,15 @@ final class LineReader implements Closeable {
   /** Returns whether the file ends in the latest line, without a line break. */
   boolean lacksLineBreak() {
     return lacksLineBreak;
+  }
+
+  /** Throws if the current line ends in a byte that marks or pads the end of a file. */
+  void checkFinalByte() {
+    if (lineEnd > lineStart
+        && (buffer[lineEnd - 1] == END_OF_FILE_MARK || buffer[lineEnd - 1] == 0)) {
+      throw new InputException(
+          "the file ends in Ctrl-Z or NUL bytes, which would join the last value; remove them, or add a line break if they belong to it");
+    }
   }
 
   /** Returns the number of lines in the current record. */

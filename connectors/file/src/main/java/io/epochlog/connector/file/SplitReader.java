@@ -331,6 +331,9 @@ final class SplitReader {
         }
         switch (result) {
           case ROW -> {
+            if (lines.lacksLineBreak()) {
+              lines.checkFinalByte();
+            }
             row.endRow(Operation.INSERT, split.vnodes());
             split.shiftVnodes(output, output.getRowCount() - 1);
           }

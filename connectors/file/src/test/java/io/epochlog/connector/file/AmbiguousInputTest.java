@@ -274,6 +274,20 @@ final class AmbiguousInputTest {
         .containsExactly("1|a\n2\tb|null");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0x1a, 0})
+  void stopsAtPaddingThatWouldJoinTheLastValue(int padding) throws IOException {
+    FileFixture files = writeInput("users", "id", null);
+    String text = "id,name\n1,a\n2,b" + (char) padding;
+
+    Outcome stopped = files.writeFile("a.csv", text).readAll();
+
+    assertThat(stopped.rows()).containsExactly("1|a|null");
+    assertThat(stopped.getErrorMessage()).contains("line 3", "Ctrl-Z or NUL");
+    assertThat(files.writeFile("a.csv", text + "\n").readRows(stopped.offsets(), 9).rows())
+        .hasSize(1);
+  }
+
   /** Each text is also a correct file, whose author means {@code misreadRow}. */
   @ParameterizedTest
   @CsvSource(

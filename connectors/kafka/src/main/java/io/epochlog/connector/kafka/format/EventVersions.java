@@ -1,25 +1,18 @@
 package io.epochlog.connector.kafka.format;
 
-import java.util.function.Function;
-import java.util.OptionalLong;
-import com.google.common.base.Suppliers;
 import io.epochlog.connector.text.FieldPath;
-import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.Function;
 
 /**
  * Makes the log positions and times of Debezium's events usable as a sink's {@code version_column}.
@@ -42,7 +35,8 @@ final class EventVersions {
   private final boolean appliesOverlappingDeletes;
 
   /** {@code positionReader} is {@link FieldHistoryCheck#readPosition}. */
-  EventVersions(Schema schema, RecordFormat format, Function<SourceRecord, OptionalLong> positionReader) {
+  EventVersions(
+      Schema schema, RecordFormat format, Function<SourceRecord, OptionalLong> positionReader) {
     this.positionReader = positionReader;
     allowsOtherKey = format.allowsOtherKey();
     appliesOverlappingDeletes = format.getDebezium().appliesOverlappingDeletes();
@@ -91,7 +85,7 @@ final class EventVersions {
         values.getLongVector(0)[row] =
             snapshot.resolveVersion(column.index(), version, operation.equals("r"));
         if (column.isLsn() && output.getOperation(row) == Operation.DELETE) {
-          snapshot.recordDelete(column.index(), version, record.getOffset());
+          snapshot.recordDelete(column.index(), version, record);
         }
       }
     }

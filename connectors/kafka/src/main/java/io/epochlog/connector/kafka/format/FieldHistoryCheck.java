@@ -1,7 +1,5 @@
 package io.epochlog.connector.kafka.format;
 
-import java.util.regex.Matcher;
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Suppliers;
@@ -23,7 +21,9 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ final class FieldHistoryCheck {
           List.of(
               new Column("before", ColumnType.JSON),
               new Column("lsn", ColumnType.JSON),
-              new Column("ts_ms", ColumnType.JSON), new Column("sequence", ColumnType.JSON)),
+              new Column("ts_ms", ColumnType.JSON),
+              new Column("sequence", ColumnType.JSON)),
           List.of());
 
   private final Schema schema;
@@ -84,7 +85,9 @@ final class FieldHistoryCheck {
                             "lsn",
                             new FieldTarget.Leaf(LSN_COLUMN),
                             "ts_ms",
-                            new FieldTarget.Leaf(TIME_COLUMN), "sequence", new FieldTarget.Leaf(SEQUENCE_COLUMN))))));
+                            new FieldTarget.Leaf(TIME_COLUMN),
+                            "sequence",
+                            new FieldTarget.Leaf(SEQUENCE_COLUMN))))));
     for (int index = 0; index < schema.getColumnCount(); index++) {
       String name = findFieldName(format.getMapping().getPath(schema.getColumn(index)));
       // Protobuf does not distinguish a null field from an absent one.
@@ -156,7 +159,8 @@ final class FieldHistoryCheck {
     if (lsn != null) {
       return OptionalLong.of(lsn);
     }
-    Matcher lastCommit = LAST_COMMIT_PATTERN.matcher(source.getColumn(SEQUENCE_COLUMN).getString(0));
+    Matcher lastCommit =
+        LAST_COMMIT_PATTERN.matcher(source.getColumn(SEQUENCE_COLUMN).getString(0));
     return lastCommit.lookingAt()
         ? OptionalLong.of(Long.parseLong(lastCommit.group(1)))
         : OptionalLong.empty();
@@ -225,7 +229,8 @@ final class FieldHistoryCheck {
       // connector repeats an event from before that snapshot.
       if (!presentColumns.get(column.index())
           && !options.absentColumns().contains(name)
-          && ((history.getSnapshotColumns().get(column.index()) && !precedesSnapshot(fields.get(), history))
+          && ((history.getSnapshotColumns().get(column.index())
+                  && !precedesSnapshot(fields.get(), history))
               || !laterEvents.isAddedAfter(fields.get(), column.index()))) {
         absentNames.add(name);
       }

@@ -82,7 +82,9 @@ public final class RecordDecoder {
 
   /** Appends the deletion of a tombstone's key. */
   public void appendDeletion(SourceRecord record, RowBatch output, VnodeRange vnodes) {
-    if (changeEvents != null && !changeEvents.hasRowKey(record)) {
+    if (changeEvents != null
+        && (!changeEvents.hasRowKey(record)
+            || record.getFieldHistory().getSnapshotVersions().omitsTombstone(record))) {
       // The delete event that precedes it has deleted the row.
       return;
     }
@@ -99,7 +101,7 @@ public final class RecordDecoder {
       }
       metadata.setColumns(row, record);
       row.endRow(Operation.DELETE, vnodes);
-      record.getFieldHistory().getSnapshotVersions().recordTombstone(record.getOffset());
+      record.getFieldHistory().getSnapshotVersions().recordTombstone(record);
     } catch (InputException | InvalidValueException e) {
       throw new InputException("the tombstone's key: " + e.getMessage());
     }

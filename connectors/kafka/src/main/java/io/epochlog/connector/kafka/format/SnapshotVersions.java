@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.format;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -20,7 +21,9 @@ public final class SnapshotVersions {
   private Map<Integer, Long> minVersions = Map.of();
   private long minVersionOffset;
   private boolean mayShareKeys;
+  private boolean hasMovedKeys;
   private long tombstoneOffset = -1;
+  private ByteString tombstoneKey = ByteString.EMPTY;
 
   /** The versions before the delete that a tombstone at {@link #tombstoneOffset} would follow. */
   private Map<Integer, Long> versionsBeforeDelete = Map.of();
@@ -64,6 +67,11 @@ public final class SnapshotVersions {
   public void configureAdjustment(boolean hasVersionedSink, boolean mayShareKeys) {
     adjustsVersions = hasVersionedSink;
     this.mayShareKeys = mayShareKeys;
+  }
+
+  /** Sets whether the topic has gained partitions since the submission. It is not stored. */
+  public void setHasMovedKeys(boolean value) {
+    hasMovedKeys = value;
   }
 
   boolean adjustsVersions() {
@@ -131,27 +139,46 @@ public final class SnapshotVersions {
   }
 
   /**
-   * Orders later changes after the delete at {@code offset}. An insert is logged before it waits
+   * Orders later changes after the delete event {@code record}. An insert is logged before it waits
    * for the transaction that deletes its key, so its position can be the lower one. If keys are
    * shared, a raised delete would win against its key's insert in another partition.
    */
-  void recordDelete(int column, long position, long offset) {
+  void recordDelete(int column, long position, SourceRecord record) {
     if (mayShareKeys) {
       return;
     }
-    if (tombstoneOffset != offset + 1) {
-      tombstoneOffset = offset + 1;
+    if (tombstoneOffset != record.getOffset() + 1) {
+      tombstoneOffset = record.getOffset() + 1;
+      tombstoneKey = copyKey(record);
       versionsBeforeDelete = Map.copyOf(versionsByColumn);
     }
     addSnapshotVersion(column, position);
   }
 
+  /**
+   * Returns whether {@code tombstone} only repeats a delete that has a version. Without one, a sink
+   * could not order it against the row of a moved key.
+   */
+  boolean omitsTombstone(SourceRecord tombstone) {
+    return adjustsVersions && hasMovedKeys && followsItsDelete(tombstone);
+  }
+
   /** A key's versions restart after its tombstone, so the preceding delete needs no raise. */
-  void recordTombstone(long offset) {
-    if (offset == tombstoneOffset) {
+  void recordTombstone(SourceRecord tombstone) {
+    if (followsItsDelete(tombstone)) {
       versionsByColumn.clear();
       versionsByColumn.putAll(versionsBeforeDelete);
     }
+  }
+
+  private boolean followsItsDelete(SourceRecord tombstone) {
+    return tombstone.getOffset() == tombstoneOffset && copyKey(tombstone).equals(tombstoneKey);
+  }
+
+  private static ByteString copyKey(SourceRecord record) {
+    return record.getKeyLength() <= 0
+        ? ByteString.EMPTY
+        : ByteString.copyFrom(record.getData(), record.getKeyStart(), record.getKeyLength());
   }
 
   private long raiseVersion(int column, long version) {

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.source.keyorder.UnreadSnapshots;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -13,6 +12,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
+import io.epochlog.connector.kafka.source.keyorder.UnreadSnapshots;
 import io.epochlog.core.feature.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -206,14 +206,19 @@ final class PartitionIncrease {
           .getVersions()
           .forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
     }
-    unread.versionsByColumn().forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
+    unread
+        .versionsByColumn()
+        .forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
     // Every event of a new partition follows the increase.
     List<Long> offsets = unread.endOffsets().stream().limit(stored.getPartitionCount()).toList();
     List<Number> numbers = new ArrayList<>();
     versionsByColumn.forEach(
         (column, version) ->
             Collections.addAll(numbers, column, LongMath.saturatedAdd(version, 1)));
-    updated = updated.withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers)).withOption(TopicState.MIN_VERSION_OFFSETS, TopicState.formatNumbers(offsets));
+    updated =
+        updated
+            .withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers))
+            .withOption(TopicState.MIN_VERSION_OFFSETS, TopicState.formatNumbers(offsets));
   }
 
   private void storeLargeColumns(BitSet columns) {

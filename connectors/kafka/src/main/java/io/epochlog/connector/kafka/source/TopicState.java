@@ -28,8 +28,9 @@ import java.util.stream.Stream;
  *     earlier has not finished; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
- * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} or unread snapshot event had at
- *     the last partition increase, so that a moved key follows its raised versions
+ * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} or
+ *     unread snapshot event had at the last partition increase, so that a moved key follows its
+ *     raised versions
  * @param minVersionOffsets where those begin to apply: after the snapshot events that were unread
  * @param uncomparedEndOffsets the offsets at the last update that ended the source's check of key
  *     order or added an order barrier, or empty. Sinks may not compare later rows with earlier
@@ -81,7 +82,7 @@ public record TopicState(
                   HISTORY_END_OFFSETS,
                   LARGE_COLUMNS,
                   MIN_VERSIONS,
-MIN_VERSION_OFFSETS,
+                  MIN_VERSION_OFFSETS,
                   UNCOMPARED_END_OFFSETS,
                   ORDERED_OFFSETS,
                   PLACEMENT_GENERATION,
@@ -103,7 +104,7 @@ MIN_VERSION_OFFSETS,
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
         parseMinVersions(options),
-parseResolvedNumbers(options, MIN_VERSION_OFFSETS),
+        parseResolvedNumbers(options, MIN_VERSION_OFFSETS),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
         parseResolvedNumbers(options, ORDERED_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),

@@ -46,6 +46,24 @@ class EventVersionsTest {
     assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isEqualTo(!hasVersions);
   }
 
+  /** The tombstone has no version, so no sink could order it against another partition's row. */
+  @ParameterizedTest
+  @CsvSource({"true, 1, ''", "true, 2, DELETE 2|null", "false, 1, DELETE 1|null"})
+  void omitsTheTombstoneOfADeleteEventAfterAPartitionIncrease(
+      boolean hasGrown, int tombstoneId, String expectedRows) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture
+        .getSnapshotVersions()
+        .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ false);
+    fixture.getSnapshotVersions().setHasMovedKeys(hasGrown);
+    fixture.setOffset(0).decodeText("{'id':1}", formatEvent("d", 50));
+
+    assertThat(fixture.setOffset(1).decodeText("{'id':%d}".formatted(tombstoneId), null))
+        .isEqualTo(expectedRows);
+    assertThat(fixture.setOffset(2).decodeText("{'id':1}", formatEvent("c", 40)))
+        .isEqualTo(hasGrown ? "INSERT 1|50" : "INSERT 1|40");
+  }
+
   @Test
   void ordersAWaitingInsertAfterADeleteIfKeysCanBeInSeveralPartitions() {
     DecoderFixture fixture = readSnapshotWithOtherKey(/* appliesDeletes= */ false);

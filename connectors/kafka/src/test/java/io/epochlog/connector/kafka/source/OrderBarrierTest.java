@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.source;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a submission or an update puts an order barrier, and where it must not. */
 @Tag("server")
@@ -423,7 +423,8 @@ class OrderBarrierTest {
 
       versions.addAll(job.resumeSplit(0).pollRows(3 - savedRowCount).getLongs(1));
       assertThat(versions).containsExactly(30L, 50L, 50L);
-      assertThat(job.resumeSplit(newPartition).pollRows(3 - newPartition).getLongs(1)).endsWith(51L);
+      assertThat(job.resumeSplit(newPartition).pollRows(3 - newPartition).getLongs(1))
+          .endsWith(51L);
     }
   }
 
