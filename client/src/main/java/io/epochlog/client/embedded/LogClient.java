@@ -18,6 +18,7 @@ import io.epochlog.rpc.proto.CheckpointId;
 import io.epochlog.rpc.proto.CheckpointLocation;
 import io.epochlog.rpc.proto.DescribeLogRequest;
 import io.epochlog.rpc.proto.DescribeLogResponse;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.KeyMapping;
 import io.epochlog.rpc.proto.OpenWriterRequest;
 import io.epochlog.rpc.proto.OpenWriterResponse;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection to a job with source type {@code external}. Thread-safe.
@@ -69,6 +71,7 @@ public final class LogClient implements AutoCloseable {
 
   private final String storeId;
   private volatile List<VnodeRange> restoredRanges = List.of();
+  private volatile @Nullable Checkpoint verifiedCheckpoint;
 
   private LogClient(
       NodeRuntime runtime,
@@ -287,7 +290,21 @@ public final class LogClient implements AutoCloseable {
    * checkpoint, and in the order of the epochs. It does nothing for one that is already committed.
    */
   public void commitCheckpoint(Checkpoint checkpoint) {
-    checkpoints.commitCheckpoint(checkpoint, /* isStored= */ false);
+    try {
+      checkpoints.commitCheckpoint(checkpoint, /* isStored= */ false);
+    } catch (RpcException failure) {
+      Checkpoint successor = verifiedCheckpoint;
+      if (failure.getCode() != ErrorCode.FENCED
+          || successor == null
+          || successor.getEpoch() <= checkpoint.getEpoch()) {
+        throw failure;
+      }
+      // The store has a successor of this checkpoint, so it has rejected the replacing one.
+      checkpoints.verifyCheckpoint(successor);
+      checkpoints.commitCheckpoint(checkpoint, /* isStored= */ true);
+      // That commit has ended all candidates.
+      checkpoints.verifyCheckpoint(successor);
+    }
   }
 
   /**
@@ -297,6 +314,7 @@ public final class LogClient implements AutoCloseable {
   public void verifyCheckpoint(Checkpoint checkpoint) {
     checkpoints.verifyCheckpoint(checkpoint);
     restoredRanges = checkpoint.listWriterRanges();
+    verifiedCheckpoint = checkpoint;
   }
 
   /**

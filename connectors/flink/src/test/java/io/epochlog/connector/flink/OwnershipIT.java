@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
@@ -143,13 +144,41 @@ class OwnershipIT extends CountingJobFixture {
         .hasMessageContaining("a store without a store id");
   }
 
+  /** The store has rejected the second instance's checkpoint, and accepted the other two. */
+  @Test
+  void restoreCommitsAStoredCheckpointThatAnOverlappingInstanceHasReplaced() throws Exception {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName, "store")) {
+      Checkpoint first = createCheckpoint(log, log.getInitialCheckpoint(), 1);
+      createCheckpoint(log, log.getInitialCheckpoint(), 10);
+      Checkpoint second = createCheckpoint(log, first, 100);
+      assertThatThrownBy(() -> log.commitCheckpoint(first)).hasMessageContaining("later writers");
+
+      log.verifyCheckpoint(second);
+      log.commitCheckpoint(first);
+
+      try (LogClient other = LogClient.connect(Path.of(fixture.getConfigFile()), jobName, "x")) {
+        assertThatThrownBy(() -> other.verifyCheckpoint(other.fetchLastCheckpoint()))
+            .hasMessageContaining("may be stored");
+      }
+      log.commitCheckpoint(second);
+      assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(101);
+    }
+  }
+
+  private static Checkpoint createCheckpoint(LogClient log, Checkpoint previous, int rowCount)
+      throws InterruptedException {
+    try (LogWriter writer = log.openWriter()) {
+      for (int index = 0; index < rowCount; index++) {
+        writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1).setLong(1, -1));
+      }
+      return log.createCheckpoint(previous, List.of(writer.stageCut()));
+    }
+  }
+
   private void createFirstCheckpoint(String storeId) throws InterruptedException {
     try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName, storeId)) {
       log.restoreCheckpoint(log.getInitialCheckpoint());
-      try (LogWriter writer = log.openWriter()) {
-        writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1).setLong(1, -1));
-        log.createCheckpoint(log.getInitialCheckpoint(), List.of(writer.stageCut()));
-      }
+      createCheckpoint(log, log.getInitialCheckpoint(), 1);
     }
   }
 
