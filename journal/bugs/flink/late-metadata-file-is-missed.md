@@ -8,12 +8,12 @@
 
 **Fix.** It looks again just before that checkpoint is prepared.
 
-**Limit.** A file that appears after that second look is still missed. The log and the file system share no transaction, so closing that gap needs a way to fence the other job manager. Without one, the second job sees the same log and the same files as after an ordinary cancellation, which it must accept. These fences were rejected by reasoning:
+**Limit.** A file that appears after that second look is still missed. The log and the file system share no transaction, so closing that gap needs a way to fence the other job manager. Without one, the second job sees the same log and the same files as after an ordinary cancellation, which it must accept. The first two of these fences were tried on a local disk, against the stream with which Flink 2.3 writes the file:
 
 | Fence | Problem |
 |---|---|
-| An empty `_metadata` file | Flink can finish the file with a rename, which replaces it. Tools would take it for the newest checkpoint. |
-| A directory of that name | It does not block a write to an object store. With a fixed job id, it blocks the second job's own checkpoint of that number. |
+| An empty `_metadata` file | It stopped a write that had not begun. One that had begun replaced it, and succeeded. Tools would take it for the newest checkpoint. |
+| A directory of that name | It stopped both writes. But by reasoning it does not block a write to an object store. With a fixed job id, it blocks the second job's own checkpoint of that number. |
 | Committing both checkpoints | The second job may have read the same input, so rows would double. |
 
 The expected failure is `CheckpointOwnershipTest.restoresACheckpointThatIsStoredAfterAnotherRunHasCheckedItsLocation`.

@@ -2,14 +2,16 @@
 
 **Found by** an independent model tester of upgrades. No release has the bug.
 
-**Symptom.** A job with `sink.start-without-state` copied a Debezium topic, and was restored with `'plan-version' = '0.4'`. It saved each tombstone as a second delete, and its grouped sink stopped.
+**Symptom.** A job with `sink.start-without-state` had begun on an empty log, and was restored with the new jar. It saved each repeated Debezium delete again, so a grouped sink counted 70 rows for 80. A tombstone became a second delete with only a key, and stopped that sink.
 
-**Cause.** The state of 0.4.0 does not say whether the log had rows before it, so the option counted as a sign of [earlier rows](second-run-drops-deletes.md). The generator then passed on each retraction of an absent key. From Flink 2.1, that plan has no normalizer that drops the repeated deletes of an upsert source. A new run of it with `sink.ignore-earlier-rows` had the same fault.
+**Cause.** The state of 0.4.0 does not say whether the log had rows before it, so the option counted as a sign of [earlier rows](second-run-drops-deletes.md). The generator then passed on each retraction of an absent key. A new run with `'plan-version' = '0.4'` and `sink.ignore-earlier-rows` did the same, and from Flink 2.1 that plan has no normalizer.
 
-**Fix.** If the plan may be that of 0.4.0 and has an upsert source, such retractions are dropped, as in that release. Those of any other source still pass.
+**Fix.** Both drop such retractions, as 0.4.0 did.
 
-**Limit.** That plan keeps its fault: an upsert source cannot delete a row of an earlier run. Such a delete equals a repeated one.
+**Failed attempt.** The first fix dropped them only behind an upsert source. The tester then showed the wrong count with `debezium-json`, which repeats whole rows.
 
-**Cost.** None.
+**Open.** A second run of 0.4.0 goes on dropping the retractions of the first run's rows. Its savepoint and its input can equal those of a first run that gets a repeated delete, and the log does not record where a run began. A second run of this release passes them on, and so also a repeated delete. To drop that, it would have to keep every deleted key in its state forever. The expected failures are `SqlRetractionIT.restoredSecondRunOfRelease04DeletesARowOfTheFirst` and `secondRunSavesARepeatedDeleteOnce`.
 
-**Test.** `SqlRetractionIT.planOfRelease04SavesARepeatedDeleteOfAnUpsertSourceOnce`, which failed before, and `planOfRelease04DeletesAnEarlierRowOfARetractSource`.
+**Cost.** None beyond that.
+
+**Test.** `SqlRetractionIT.restoredJobOfRelease04SavesARepeatedDeleteOnce`, which failed before, and `secondRunWithThePlanOfRelease04SavesARepeatedDeleteOnce`.

@@ -131,7 +131,8 @@ class CancellationIT extends CountingJobFixture {
 
   private static void cancelJob(JobClient job) throws Exception {
     CompletableFuture<?> result = job.getJobExecutionResult();
-    job.cancel().get();
+    // The local cluster ends with its job, and may then leave the request unanswered.
+    CompletableFuture<?> unused = job.cancel();
     assertThat(catchThrowable(result::join)).hasStackTraceContaining("JobCancellationException");
   }
 

@@ -10,10 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.api.common.state.ValueState;
-import org.apache.flink.api.common.state.ValueStateDescriptor;
-import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.configuration.Configuration;
@@ -21,19 +17,14 @@ import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
 import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.table.functions.ScalarFunction;
-import org.apache.flink.table.runtime.typeutils.InternalTypeInfo;
-import org.apache.flink.table.types.logical.BigIntType;
 import org.apache.flink.types.Row;
 import org.apache.flink.types.RowKind;
-import org.apache.flink.util.Collector;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +38,7 @@ import org.junit.jupiter.api.Timeout;
  */
 @Timeout(300)
 @Tag("oldest-flink")
-public class SqlRetractionIT {
+class SqlRetractionIT {
   private static final String KEYLESS_COLUMNS = "id BIGINT NOT NULL, total BIGINT, fees BIGINT";
   private static final String COLUMNS = KEYLESS_COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED";
   private static final String COPY = "SELECT * FROM changes";
@@ -260,6 +251,17 @@ public class SqlRetractionIT {
   }
 
   @Test
+  void secondRunSavesARepeatedDeleteOnce() throws Exception {
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("-D[1, 10, 0]", "-D[1, 10, 0]");
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
+
+    ExpectedFailure.assertFailsWith("-D[1, 10, 0] has a row", this::readCurrentRows);
+  }
+
+  @Test
   void secondRunIsRefusedIfFlinkWouldDropItsDeletes() throws Exception {
     inputMode = ChangelogMode.upsert();
     changes = List.of("+I[1, 10, 0]");
@@ -328,28 +330,43 @@ public class SqlRetractionIT {
     assertThat(readCurrentRows()).containsExactly("[1, 15, 0]");
   }
 
-  /** Debezium sends a tombstone after each delete. */
   @Test
-  void planOfRelease04SavesARepeatedDeleteOfAnUpsertSourceOnce() throws Exception {
-    inputMode = ChangelogMode.upsert();
-    changes = List.of("+I[1, 10, 0]", "+I[2, 20, 0]", "-D[2, null, null]", "-D[2, null, null]");
-    stopAtIndex(startJobOfRelease04(1), 1);
+  void restoredJobOfRelease04SavesARepeatedDeleteOnce() throws Exception {
+    changes = List.of("+I[1, 10, 0]", "+I[2, 20, 0]", "-D[2, 20, 0]", "-D[2, 20, 0]");
+    stopAtIndex(startJobOfRelease04(2), 2);
 
-    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'plan-version' = '0.4'", COPY);
+    runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
 
-    assertThat(readLog()).containsExactlyInAnyOrder("+I[1, 10, 0]", "+I[2, 20, 0]", "-D[2, 20, 0]");
+    assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
   }
 
+  /** Its state and its input could also be those of a job whose input repeats a delete. */
   @Test
-  void planOfRelease04DeletesAnEarlierRowOfARetractSource() throws Exception {
+  void restoredSecondRunOfRelease04DeletesARowOfTheFirst() throws Exception {
     changes = List.of("+I[1, 10, 0]");
     runToEnd(COLUMNS, "", COPY);
     changes = List.of("+I[2, 20, 0]", "-D[1, 10, 0]");
     stopAtIndex(startJobOfRelease04(1), 1);
 
-    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'plan-version' = '0.4'", COPY);
+    runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
 
-    assertThat(readCurrentRows()).containsExactly("[2, 20, 0]");
+    List<String> rows = readCurrentRows();
+    ExpectedFailure.assertFailsWith(
+        "[1, 10, 0]", () -> assertThat(rows).containsExactly("[2, 20, 0]"));
+  }
+
+  /** Debezium sends a tombstone after each delete. */
+  @Test
+  void secondRunWithThePlanOfRelease04SavesARepeatedDeleteOnce() throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]", "-D[2, null, null]", "-D[2, null, null]");
+    String options = ", 'plan-version' = '0.4', 'sink.ignore-earlier-rows' = 'true'";
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE + options, COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
   }
 
   /** That release would ignore the stored rows, and save updates without their former rows. */
@@ -537,44 +554,5 @@ public class SqlRetractionIT {
       }
     }
     return rows;
-  }
-
-  /** Advances after the second row. */
-  public static final class FakeClock extends ScalarFunction {
-    private static final long serialVersionUID = 1L;
-
-    private int callCount;
-
-    public long eval(Long unusedRank) {
-      return ++callCount <= 2 ? 0 : 1;
-    }
-
-    @Override
-    public boolean isDeterministic() {
-      return false;
-    }
-  }
-
-  private static final class PositionalRowStore
-      extends KeyedProcessFunction<Integer, RowData, RowData> {
-    static final TypeInformation<RowData> TYPE =
-        InternalTypeInfo.ofFields(new BigIntType(false), new BigIntType(), new BigIntType());
-    private static final long serialVersionUID = 1L;
-
-    private transient ValueState<List<RowData>> rows;
-
-    @Override
-    public void open(OpenContext context) {
-      rows =
-          getRuntimeContext()
-              .getState(new ValueStateDescriptor<>("current-rows", Types.LIST(TYPE)));
-    }
-
-    @Override
-    public void processElement(RowData row, Context context, Collector<RowData> output)
-        throws IOException {
-      rows.update(new ArrayList<>(List.of(row)));
-      output.collect(row);
-    }
   }
 }

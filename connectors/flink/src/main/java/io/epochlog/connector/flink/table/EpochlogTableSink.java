@@ -165,7 +165,7 @@ final class EpochlogTableSink implements DynamicTableSink {
         .transform(
             "Retraction generator",
             input.getType(),
-            createGenerator(operators, nodes, hasStateTtl, hasAlignedBarriers))
+            createGenerator(operators, hasStateTtl, hasAlignedBarriers))
         .uid(uid + ": retractions")
         .setParallelism(parallelism)
         .sinkTo(sink)
@@ -175,7 +175,7 @@ final class EpochlogTableSink implements DynamicTableSink {
   }
 
   private RetractionGenerator createGenerator(
-      QueryOperators operators, QueryNodes nodes, boolean hasStateTtl, boolean hasAlignedBarriers) {
+      QueryOperators operators, boolean hasStateTtl, boolean hasAlignedBarriers) {
     PlanVersion version =
         options
             .getOptional(EpochlogTableFactory.PLAN_VERSION)
@@ -190,7 +190,7 @@ final class EpochlogTableSink implements DynamicTableSink {
             options.get(EpochlogTableFactory.CONFIG), options.get(EpochlogTableFactory.JOB)),
         key,
         new TableMapper(columns),
-        new GeneratorStart(options, columns, operators, nodes, version),
+        new GeneratorStart(options, columns, operators, version),
         /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
         /* hasUpdatesAsDeletes= */ operators.hasJoin(),
         /* canStateExpire= */ hasStateTtl,

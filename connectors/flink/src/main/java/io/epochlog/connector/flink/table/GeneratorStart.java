@@ -61,7 +61,6 @@ final class GeneratorStart implements Serializable {
       ReadableConfig options,
       List<TableColumn> columns,
       QueryOperators operators,
-      QueryNodes nodes,
       @Nullable PlanVersion planVersion) {
     jobName = options.get(EpochlogTableFactory.JOB);
     this.columns = columns;
@@ -73,7 +72,7 @@ final class GeneratorStart implements Serializable {
     needsRestoredRows =
         mayLackUpdateBefore || operators.endsWithMaterializer() || operators.hasRank();
     needsEarlierRun = mayLackUpdateBefore || operators.onlyRepairsChangelog();
-    mayRepeatDeletes = mayLackUpdateBefore && nodes.mayHaveUpsertSource();
+    mayRepeatDeletes = mayLackUpdateBefore;
   }
 
   /**
@@ -96,7 +95,8 @@ final class GeneratorStart implements Serializable {
             .getBroadcastState(new MapStateDescriptor<>("flags", Types.STRING, Types.BOOLEAN));
     boolean needsMigration = hasKeyedState && !flags.contains(HAS_ALL_KEYS);
     if (needsMigration) {
-      flags.putAll(Map.of(HAS_ALL_KEYS, !startsWithoutState, HAS_UPSERT_PLAN, true));
+      // That state does not show whether the log has earlier rows, so an absent key stays absent.
+      flags.putAll(Map.of(HAS_ALL_KEYS, true, HAS_UPSERT_PLAN, true));
     } else if (!hasKeyedState) {
       boolean hasAllKeys = !context.isRestored() && !logHasRows.getAsBoolean();
       // A task whose operators are all new is not told that its job is restored.

@@ -10,11 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.connector.ProviderContext;
 import org.apache.flink.table.connector.source.ScanTableSource;
 import org.apache.flink.types.RowKind;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,35 +20,27 @@ import org.slf4j.LoggerFactory;
  * What only the planner's nodes before the sink state. Flink's interfaces do not expose them.
  *
  * @param insertOnlySources the outputs of the table scans that have only inserts
- * @param mayHaveUpsertSource whether a scan may repeat a delete, or send one with only a key
  * @param mayHaveStateTtl whether a node may have a TTL of its own, as those of a stored plan do
  */
-record QueryNodes(
-    Set<Transformation<?>> insertOnlySources,
-    boolean mayHaveUpsertSource,
-    boolean mayHaveStateTtl) {
+record QueryNodes(Set<Transformation<?>> insertOnlySources, boolean mayHaveStateTtl) {
   private static final Logger LOG = LoggerFactory.getLogger(QueryNodes.class);
 
-  /** If the nodes are unreadable, no source counts as insert-only, and both flags are true. */
+  /** If the nodes are unreadable, no source counts as insert-only, and any state may expire. */
   static QueryNodes readNodes(ProviderContext context) {
     try {
       Set<Transformation<?>> insertOnlySources = new HashSet<>();
       boolean hasStateTtl = false;
-      boolean hasUpsertSource = false;
       for (Object node : listNodes(findSinkNode(context))) {
-        ChangelogMode mode = findSourceMode(node);
-        if (mode != null && mode.containsOnly(RowKind.INSERT)) {
+        if (isInsertOnlySource(node)) {
           insertOnlySources.add(
               (Transformation<?>) PrivateFields.readField(node, "transformation"));
-        } else if (mode != null && !mode.contains(RowKind.UPDATE_BEFORE)) {
-          hasUpsertSource = true;
         }
         hasStateTtl |= hasStateTtl(node);
       }
-      return new QueryNodes(insertOnlySources, hasUpsertSource, hasStateTtl);
+      return new QueryNodes(insertOnlySources, hasStateTtl);
     } catch (ReflectiveOperationException | ClassCastException failure) {
       LOG.warn("Cannot determine the row kinds of the query's sources and its state TTLs", failure);
-      return new QueryNodes(Set.of(), /* mayHaveUpsertSource= */ true, /* mayHaveStateTtl= */ true);
+      return new QueryNodes(Set.of(), /* mayHaveStateTtl= */ true);
     }
   }
 
@@ -79,19 +69,13 @@ record QueryNodes(
     return nodes;
   }
 
-  /** Returns null unless {@code node} is a source. */
-  private static @Nullable ChangelogMode findSourceMode(Object node)
-      throws ReflectiveOperationException {
-    if (node.getClass().getSimpleName().equals("StreamExecValues")) {
-      return ChangelogMode.insertOnly();
-    }
+  private static boolean isInsertOnlySource(Object node) throws ReflectiveOperationException {
     if (!PrivateFields.hasField(node, "tableSourceSpec")) {
-      return null;
+      return node.getClass().getSimpleName().equals("StreamExecValues");
     }
     Object specification = PrivateFields.readField(node, "tableSourceSpec");
     return PrivateFields.readField(specification, "tableSource") instanceof ScanTableSource source
-        ? source.getChangelogMode()
-        : null;
+        && source.getChangelogMode().containsOnly(RowKind.INSERT);
   }
 
   private static boolean hasStateTtl(Object node) throws ReflectiveOperationException {
