@@ -15,8 +15,7 @@ import org.apache.flink.table.types.logical.BigIntType;
 import org.apache.flink.util.Collector;
 
 /** Stores rows as the SQL sink of release 0.4.0 does. */
-final class PositionalRowStore
-    extends KeyedProcessFunction<Integer, RowData, RowData> {
+final class PositionalRowStore extends KeyedProcessFunction<Integer, RowData, RowData> {
   static final TypeInformation<RowData> TYPE =
       InternalTypeInfo.ofFields(new BigIntType(false), new BigIntType(), new BigIntType());
   private static final long serialVersionUID = 1L;
@@ -26,8 +25,7 @@ final class PositionalRowStore
   @Override
   public void open(OpenContext context) {
     rows =
-        getRuntimeContext()
-            .getState(new ValueStateDescriptor<>("current-rows", Types.LIST(TYPE)));
+        getRuntimeContext().getState(new ValueStateDescriptor<>("current-rows", Types.LIST(TYPE)));
   }
 
   @Override
