@@ -2,7 +2,7 @@
 
 ## Found
 
-The second of a series of repeated runs, at a load average of 225 on 32 cores: "no coordinator leader answered within 10000 ms".
+Two of three repeated runs, at a load average of about 200 on 32 cores: "no coordinator leader answered within 10000 ms".
 
 ## Cause
 

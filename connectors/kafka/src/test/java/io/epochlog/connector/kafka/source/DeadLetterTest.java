@@ -199,7 +199,8 @@ class DeadLetterTest {
       SourceDriver driver = job.resumeJob().pollRows(1);
 
       assertThat(driver.pollUntilError().message())
-          .contains("offset 0", "waits for topic " + letters.getName());
+          .contains("offset 0", "waits for topic " + letters.getName())
+          .doesNotContain("cannot read topic " + topic.getName());
       assertThat(driver.getLongs(0)).containsExactly(2L);
     }
   }

@@ -93,8 +93,11 @@ public final class DeadLetterBackupWriter {
 
   private void runProducer() throws IOException, InterruptedException {
     Map<String, Object> properties = options.client().loadProperties();
-    int batchBytes =
-        TopicAdmin.runQuery(options, admin -> DeadLetterProducers.fetchBatchBytes(options, admin));
+    int batchBytes;
+    // TopicAdmin.runQuery would attribute a failure to the source's topic.
+    try (TopicAdmin admin = new TopicAdmin(options)) {
+      batchBytes = DeadLetterProducers.fetchBatchBytes(options, admin);
+    }
     KafkaProducer<byte[], byte[]> producer =
         DeadLetterProducers.createProducer(
             options,
