@@ -8,6 +8,8 @@
 
 **Selected counts.** Another independent model tester replaced a query by one that adds or removes `count(v)` beside `sum(v)`, with the same result. The planner uses a selected count instead of an internal one, so the count moved between the group's hash and the hash of counts. The registry now lists the locations of each sum's counts, fields included, and a script adds them up when a sum is 0. A count of an earlier query whose field a later one fills with something else is left out.
 
+That fix added up the rows of all queries on the prefix, so the rows of a job with other sums turned a sum of 0 into null, as a further independent model tester showed. A row count now belongs only to the sums of its own query (`SumCountsTest.countsNoRowOfAQueryWithoutTheSum`).
+
 **Not chosen.** Refusing such a replacement refuses ordinary use. New names for the hashes would discard the stored counts.
 
 **Cost.** One `HKEYS` for each script with counts, and one `HGET` for each further location of a sum that is 0. Deleting from a shared hash blocks the server once for its length. Not measured.

@@ -31,12 +31,17 @@ final class CountLayouts {
   /**
    * One sink's part of a count.
    *
-   * @param sumName the sum whose values are counted, or null for the count of rows
+   * @param sumName the field of the sum to which the count belongs
+   * @param countsRows whether it counts the rows of the sinks with that sum, or else its values
    * @param countsKey null if the count is in {@code field}
    * @param position that among the internal counts, from 1
    */
   private record Location(
-      @Nullable String sumName, @Nullable String countsKey, int position, @Nullable String field) {}
+      String sumName,
+      boolean countsRows,
+      @Nullable String countsKey,
+      int position,
+      @Nullable String field) {}
 
   private CountLayouts() {}
 
@@ -60,7 +65,11 @@ final class CountLayouts {
       client.hset(
           registryKey,
           CommitScript.packValues(
-              location.sumName, location.countsKey, location.position, location.field),
+              location.sumName,
+              location.countsRows,
+              location.countsKey,
+              location.position,
+              location.field),
           Strings.nullToEmpty(location.countsKey).getBytes(UTF_8));
     }
   }
@@ -116,19 +125,24 @@ final class CountLayouts {
       if (counts != null) {
         Collections.addAll(
             locations,
-            locateCount(keySpace, countNames, null, names.get(counts.rowCountIndex())),
             locateCount(
-                keySpace, countNames, names.get(index), names.get(counts.valueCountIndex())));
+                keySpace, countNames, names.get(index), true, names.get(counts.rowCountIndex())),
+            locateCount(
+                keySpace,
+                countNames,
+                names.get(index),
+                false,
+                names.get(counts.valueCountIndex())));
       }
     }
     return locations;
   }
 
   private static Location locateCount(
-      KeySpace keySpace, List<String> countNames, @Nullable String sumName, String name) {
+      KeySpace keySpace, List<String> countNames, String sumName, boolean countsRows, String name) {
     int position = countNames.indexOf(name) + 1;
     return position == 0
-        ? new Location(sumName, null, 0, name)
-        : new Location(sumName, formatCountsKey(keySpace, countNames), position, null);
+        ? new Location(sumName, countsRows, null, 0, name)
+        : new Location(sumName, countsRows, formatCountsKey(keySpace, countNames), position, null);
   }
 }

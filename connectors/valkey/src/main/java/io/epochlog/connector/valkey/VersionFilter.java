@@ -157,7 +157,7 @@ record VersionFilter(
     return versions;
   }
 
-  /** Takes the name with the highest version in the hash, or else the newest one with a delete. */
+  /** Takes the name with the highest version in the hash, or else the one with the last delete. */
   private KeyHistory selectHistory(List<StoredVersion> versions, ByteString logTag)
       throws SinkException {
     ByteString state = ByteString.EMPTY;
@@ -165,7 +165,7 @@ record VersionFilter(
     for (StoredVersion stored : versions) {
       BigDecimal version = findVersion(stored);
       if (visibleVersion == null
-          ? version != null || state.isEmpty() || (isUpsert(state) && !stored.state.get().isEmpty())
+          ? version != null || replacesState(stored.state.get(), state)
           : version != null && version.compareTo(visibleVersion) > 0) {
         state = stored.state.get();
         visibleVersion = version;
@@ -192,9 +192,20 @@ record VersionFilter(
         .orElse(null);
   }
 
-  private boolean isUpsert(ByteString state) throws SinkException {
-    KeyChange newest = decodeState(options, state).findNewest();
-    return newest != null && newest.kind() == KeyChange.Kind.UPSERT;
+  /** Compares two states of a key without a hash. Only the epochs of one log have an order. */
+  private boolean replacesState(ByteString candidate, ByteString current) throws SinkException {
+    if (candidate.isEmpty() || current.isEmpty()) {
+      return current.isEmpty();
+    }
+    KeyChange next = decodeState(options, candidate).findNewest();
+    KeyChange previous = decodeState(options, current).findNewest();
+    if (previous != null && previous.kind() == KeyChange.Kind.UPSERT) {
+      return true;
+    }
+    return next != null
+        && next.kind() != KeyChange.Kind.UPSERT
+        && candidate.startsWith(current.substring(0, TAG_BYTES))
+        && (previous == null || next.epoch() > previous.epoch());
   }
 
   private KeyHistory verifyHistory(KeyHistory history, @Nullable BigDecimal visibleVersion)

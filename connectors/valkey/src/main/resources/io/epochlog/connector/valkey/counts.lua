@@ -1,16 +1,16 @@
 -- Reads the counts that sinks with other queries have stored for the sums of this one.
-local ROW_COUNT = 0
 
--- Each has the column of a sum or ROW_COUNT, and a hash of counts and a position, or a field.
+-- Each has a subject (see is_count_zero), and a hash of counts and a position, or a field.
 local other_locations = {}
 local count_hashes = {[counts_key] = has_counts or nil}
 for _, packed in ipairs(#sum_counts > 0 and call('HKEYS', layouts_key) or {}) do
-  local sum_name, hash_key, position, field = cmsgpack.unpack(packed)
-  local column = not sum_name and ROW_COUNT or columns_by_field[sum_name]
+  local sum_name, counts_rows, hash_key, position, field = cmsgpack.unpack(packed)
+  local column = columns_by_field[sum_name]
   if hash_key then count_hashes[hash_key] = true end
   if column and hash_key ~= counts_key and not columns_by_field[field] then
+    local subject = counts_rows and -column or column
     other_locations[#other_locations + 1] =
-      {column = column, hash_key = hash_key, position = position, field = field}
+      {subject = subject, hash_key = hash_key, position = position, field = field}
   end
 end
 
@@ -24,11 +24,12 @@ end
 -- The keys whose stored counts belong to a hash that was deleted.
 local reset_keys = {}
 
--- column: that of this sink's part of the count in row. subject: the sum's column, or ROW_COUNT.
+-- column: that of this sink's part of the count in row.
+-- subject: the sum's column for the count of its values, and the negation for that of its rows.
 local function is_count_zero(key, row, column, subject)
   local total = row[column] or '0'
   for _, location in ipairs(other_locations) do
-    if location.column == subject then
+    if location.subject == subject then
       local count = location.field and call('HGET', key, location.field)
         or location.hash_key and not reset_keys[key]
           and split_counts(location.hash_key, key, {})[location.position]
@@ -45,7 +46,7 @@ end
 
 local function has_only_nulls(key, row, index)
   return not has_values(key, row, index)
-    and not is_count_zero(key, row, sum_counts[index + 2], ROW_COUNT)
+    and not is_count_zero(key, row, sum_counts[index + 2], -sum_counts[index])
 end
 
 -- Returns whether the internal counts show that a key rightly has none of this sink's fields.

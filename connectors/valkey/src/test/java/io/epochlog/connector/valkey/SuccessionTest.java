@@ -62,12 +62,7 @@ class SuccessionTest extends ValkeyFixture {
         .addRow(0, "a", 9)
         .addChange(Operation.DELETE, 0, "b", 9)
         .commitRows();
-    QueryPlan.Builder plan = QueryPlan.newBuilder().addKey("id");
-    plan.addColumnsBuilder().setName("id").getValueBuilder().setColumnIndex(0);
-    plan.addColumnsBuilder().setName("renamed").getValueBuilder().setColumnIndex(1);
-    job.replaceSink(
-        createUpsertOptions().withOption("version_column", "renamed").withQuery(plan.build()),
-        ReplacementKind.REPLACED);
+    job.replaceSink(createRenamingOptions(), ReplacementKind.REPLACED);
     // The driver starts at sequence 0.
     job.allowReplay();
     if (isEmptied) {
@@ -92,6 +87,23 @@ class SuccessionTest extends ValkeyFixture {
     job.allowReplay();
     claimVnodes(job.createDriver(0)).addRow(0, "a", 15).commitRows();
     assertThat(openClient().exists("card:a")).as("under the former name again").isFalse();
+  }
+
+  @Test
+  void takesTheLaterDeleteWhenAVersionColumnGetsItsFormerNameBack() throws Exception {
+    FakeCatalog.FakeJob job = catalog.submitJob(SCHEMA, "a").addSink(createVersionedOptions());
+    claimVnodes(job.createDriver(0)).addChange(Operation.DELETE, 0, "a", 10).commitRows();
+    job.replaceSink(createRenamingOptions(), ReplacementKind.REPLACED);
+    job.allowReplay();
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "a", 20).commitRows();
+    driver.addChange(Operation.DELETE, 0, "a", 30).commitRows();
+    job.replaceSink(createVersionedOptions(), ReplacementKind.REPLACED);
+    job.allowReplay();
+
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 25).commitRows();
+
+    assertThat(openClient().exists("card:a")).isFalse();
   }
 
   @ParameterizedTest
@@ -367,6 +379,13 @@ class SuccessionTest extends ValkeyFixture {
 
   private ConnectorOptions createVersionedOptions() {
     return createUpsertOptions().withOption("version_column", "v0");
+  }
+
+  private ConnectorOptions createRenamingOptions() {
+    QueryPlan.Builder plan = QueryPlan.newBuilder().addKey("id");
+    plan.addColumnsBuilder().setName("id").getValueBuilder().setColumnIndex(0);
+    plan.addColumnsBuilder().setName("renamed").getValueBuilder().setColumnIndex(1);
+    return createUpsertOptions().withOption("version_column", "renamed").withQuery(plan.build());
   }
 
   private ConnectorOptions createShardedOptions(int... databases) {

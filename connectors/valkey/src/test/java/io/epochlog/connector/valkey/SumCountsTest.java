@@ -119,6 +119,19 @@ class SumCountsTest extends ValkeyFixture {
   }
 
   @Test
+  void countsNoRowOfAQueryWithoutTheSum() throws Exception {
+    Schema refunds = createKeyedSchema(1, "id", "refunds", "_row_count", "_count_refunds");
+    claimVnodes(catalog.submitJob(refunds, "a").addSink(createSums(refunds)).createDriver(0))
+        .addRow(0, "a", 3, 1, 1)
+        .commitRows();
+
+    CountedSum payments = openCountedSum("b", "_row_count", "_count_total");
+    payments.addRow(Operation.INSERT, "a", 5).addRow(Operation.DELETE, "a", 5).driver.commitRows();
+
+    assertThat(openClient().hget("card:a", "total")).isEqualTo("0");
+  }
+
+  @Test
   void rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob() throws Exception {
     Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
     FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
