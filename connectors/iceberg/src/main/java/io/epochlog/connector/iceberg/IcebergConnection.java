@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import org.apache.iceberg.exceptions.NoSuchTableException;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Striped;
 import io.epochlog.client.connector.CoordinatedConnection;
@@ -54,6 +55,7 @@ final class IcebergConnection implements CoordinatedConnection {
   private volatile @Nullable Future<?> catalogCall;
   private volatile @Nullable Future<?> prefetchCall;
   private volatile boolean aborted;
+  private volatile boolean wasClaimed;
   private volatile Runnable progressListener = () -> {};
   private volatile @Nullable Duration retention;
   private @Nullable FileStager stager;
@@ -99,7 +101,11 @@ final class IcebergConnection implements CoordinatedConnection {
   /** Only the committing sink task needs the progress, and so the snapshots. */
   @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
+    wasClaimed = initial.stream().allMatch(VnodeProgress::isMissing);
     if (isCommittingSinkTask()) {
+      if (callCatalog(this::isTableLost)) {
+        return initial;
+      }
       callCatalog(
           () -> {
             getCommitter().fencePredecessors(claim.predecessors());
@@ -108,7 +114,13 @@ final class IcebergConnection implements CoordinatedConnection {
           });
       return CoordinatedConnection.super.claimVnodes(initial);
     }
-    callCatalog(this::prepareStagingTable);
+    callCatalog(
+        () -> {
+          if (stagingClient.findFieldIds().isEmpty() && !isTableLost()) {
+            prepareStagingTable();
+          }
+          return true;
+        });
     return initial.stream().map(item -> new VnodeProgress(item.vnode(), new Epoch(0), 0)).toList();
   }
 
@@ -248,6 +260,16 @@ final class IcebergConnection implements CoordinatedConnection {
     return claim.vnodes().start() == 0;
   }
 
+  /** An empty table in place of one that the sink has claimed would obstruct its restore. */
+  private boolean isTableLost() throws SinkException {
+    if (!wasClaimed) {
+      return false;
+    }
+    try (TableClient client = new TableClient(options, schema, keys, /* omitsSnapshots= */ true)) {
+      return !client.hasTable();
+    }
+  }
+
   private SnapshotCommitter getCommitter() throws SinkException, InterruptedException {
     if (committer == null) {
       Lock lock = CHANGE_LOCKS.get(claim.sinkId());
@@ -276,6 +298,9 @@ final class IcebergConnection implements CoordinatedConnection {
     }
     Optional<Map<String, Integer>> fieldIds = stagingClient.findFieldIds();
     while (fieldIds.isEmpty()) {
+      if (isTableLost()) {
+        throw new NoSuchTableException("it was dropped or renamed");
+      }
       changeTable();
       fieldIds = stagingClient.findFieldIds();
     }

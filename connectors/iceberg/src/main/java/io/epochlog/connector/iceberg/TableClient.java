@@ -51,6 +51,15 @@ final class TableClient implements AutoCloseable {
     return requireNonNull(table);
   }
 
+  boolean hasTable() throws SinkException {
+    try {
+      getCatalog().loadTable(options.table());
+      return true;
+    } catch (NoSuchTableException | NoSuchNamespaceException missing) {
+      return false;
+    }
+  }
+
   /** Creates or refreshes the table, and calls {@link TableSchemas#prepareTable}. */
   Map<String, Integer> prepareTable() throws SinkException {
     if (table == null) {

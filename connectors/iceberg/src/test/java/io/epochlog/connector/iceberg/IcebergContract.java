@@ -187,6 +187,19 @@ abstract class IcebergContract extends SinkContract {
   }
 
   @Test
+  void createsNoTableInPlaceOfOneThatWasRenamed() throws Exception {
+    openDriver(1).addRow(0, 1, "a").commitRows();
+    TableIdentifier renamed = TableIdentifier.of("lake", "renamed");
+    catalog.renameTable(TABLE, renamed);
+
+    assertThat(repeatClaim(createSink(SCHEMA))).allMatch(VnodeProgress::isMissing);
+
+    assertThat(catalog.tableExists(TABLE)).isFalse();
+    catalog.renameTable(renamed, TABLE);
+    assertThat(openDriver(2).getCommittedRowCount()).isOne();
+  }
+
+  @Test
   void addsNewColumnToTheTable() throws Exception {
     openDriver(1).addRow(0, 1, "a").commitRows();
     Schema extended = createSchema("id int64", "name string", "score float64");

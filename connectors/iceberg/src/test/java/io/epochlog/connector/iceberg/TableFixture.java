@@ -1,5 +1,6 @@
 package io.epochlog.connector.iceberg;
 
+import io.epochlog.core.id.Epoch;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -120,7 +121,7 @@ final class TableFixture implements AutoCloseable {
   /** Opens a sink task of vnode 4, which stages rows and never reads the progress. */
   SinkDriver openStagingSinkTask(Schema schema) throws SinkException {
     SinkDriver driver = createDriver(schema, new VnodeRange(4, 5));
-    driver.getConnection().claimVnodes(List.of(VnodeProgress.createMissing(4)));
+    driver.getConnection().claimVnodes(List.of(new VnodeProgress(4, new Epoch(0), 0)));
     return driver;
   }
 
