@@ -1,6 +1,5 @@
 package io.epochlog.connector.iceberg;
 
-import org.apache.iceberg.exceptions.NoSuchTableException;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Striped;
 import io.epochlog.client.connector.CoordinatedConnection;
@@ -26,6 +25,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.BadRequestException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.epochlog.connector.iceberg;
 
-import io.epochlog.core.id.Epoch;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -8,6 +7,7 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
