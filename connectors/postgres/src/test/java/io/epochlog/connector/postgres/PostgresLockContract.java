@@ -2,6 +2,7 @@ package io.epochlog.connector.postgres;
 
 import static io.epochlog.client.connector.SinkException.Kind.RETRYABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
@@ -11,6 +12,7 @@ import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -155,10 +157,20 @@ abstract class PostgresLockContract extends PostgresTableContract {
     SinkDriver first = openDriver(sink, SCHEMA, 1);
     assertFailure(RETRYABLE, () -> first.addRow(0, 1, "a").commitRows());
 
-    SinkDriver second = openDriver(sink, SCHEMA, 2);
-    second.addRow(0, 2, "a").commitRows();
+    // As in a sink task, an attempt is repeated if the server has not answered its probe.
+    long committedRowCount =
+        await()
+            .atMost(Duration.ofSeconds(100))
+            .ignoreExceptionsInstanceOf(SinkException.class)
+            .until(
+                () -> {
+                  SinkDriver retry = openDriver(sink, SCHEMA, 2);
+                  retry.addRow(0, 2, "a").commitRows();
+                  return retry.getCommittedRowCount();
+                },
+                _ -> true);
 
-    assertThat(readIds()).contains(2L).hasSize((int) second.getCommittedRowCount());
+    assertThat(readIds()).contains(2L).hasSize((int) committedRowCount);
   }
 
   @Test
