@@ -18,6 +18,8 @@ Three other designs were rejected. A stop of the replay alone does not restore t
 
 **A sink of another cluster** cannot wait: only the first cluster knows where the rows ended, and the database has lost exactly that fact. So `LaterWriterCheck` runs last in each transaction of a replay into a former table, and stops it if a writer with a later `first_ordinal` has committed. That also covers a sink of the same cluster that did not wait, which records this in `overtaken_sink_ids`. The plain `ordinal` did not serve, because a replay and a restore each write the record again.
 
+The first version ranked a sink whose record the backup lacks below all others. An independent model tester let the later sink leave the table too, and its replay was then overwritten. Such a record now follows those of the backup. If both are lost, nothing orders them, and the second replay stops. The test of that showed that a SQLite table loses a sink's id when the sink leaves it, so records are now matched by name too.
+
 ## Cost
 
 One linearizable request to the coordinator before the first transaction of each SQL connection, from feature level 0.5, and one login if the other sink's progress is behind or unreadable. Each commit of a replay into a former table reads the writer records. Not timed.
@@ -26,4 +28,4 @@ The records do not show whether two clusters share a key. So a keyed replay also
 
 ## Test
 
-`SqlValidRowContract.waitsForTheReplayOfASinkThatHasLeftTheTable`, `OptionHistoryTest.namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased`, `replayDoesNotWaitForASinkThatHasLeftTheTableLater` and `RewindAcrossChangesIT.laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt`. `FormerTableTest`, `SqlValidRowContract.stopsAReplayAfterTheRowsOfAnotherClustersSink` and `stopsAReplayThatALaterSinkHasTakenForThatOfAnotherDatabase`.
+`SqlValidRowContract.waitsForTheReplayOfASinkThatHasLeftTheTable`, `OptionHistoryTest.namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased`, `replayDoesNotWaitForASinkThatHasLeftTheTableLater` and `RewindAcrossChangesIT.laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt`. `FormerTableTest`, `SqlValidRowContract.ordersTheReplaysOfTwoClustersThatHaveBothLeftTheTable`, `SqlValidRowContract.stopsAReplayAfterTheRowsOfAnotherClustersSink` and `stopsAReplayThatALaterSinkHasTakenForThatOfAnotherDatabase`.

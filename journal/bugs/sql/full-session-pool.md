@@ -13,3 +13,5 @@
 **Cost.** One brief login at the pooler. The size is forgotten after ten minutes, so that a larger pool gets used; a sink that still needs more connections then repeats the wait.
 
 **Test.** `PostgresSessionTest.stopsLoggingInWhileTheSessionPoolIsFull` and `limitsTheQuotaToTheSizeOfASessionPool`. The latter used to expect the size from the first connection, which no client can know; it now fills the pool first.
+
+**Open.** Another independent model tester gave three sinks a pool of 2, and two delivered nothing until the third had finished. A sink reports a quota only through a connection, so one that has none gets no share, and the first claim of a keyed sink needs two sessions. No fix was tried. The expected failure is `PostgresSessionTest.startsAKeyedSinkThroughAPoolOfOneSession`.

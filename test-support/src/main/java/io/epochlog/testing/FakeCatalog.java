@@ -176,6 +176,12 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
       isReplaying = true;
     }
 
+    /** Assigns the sink's present {@code options} again. */
+    public void endReplay(ConnectorOptions options) {
+      updateSink(options);
+      isReplaying = false;
+    }
+
     /** Pauses the sink that has left a table. */
     public void pauseSink() {
       formerTables.forEach(table -> table.setPaused(true));

@@ -158,6 +158,43 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
     assertThat(readIds()).containsExactly(1L, 2L, 3L, 4L);
   }
 
+  /** The store has lost the later sink's record, and possibly that of the earlier one. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,false"})
+  void ordersTheReplaysOfTwoClustersThatHaveBothLeftTheTable(
+      boolean keepsFirstRecord, boolean isOrderRight) throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob first = new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    FakeJob second = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+    if (keepsFirstRecord) {
+      commitRow(first, 1, 1);
+    }
+    executeSql("CREATE TABLE archive (id bigint, version bigint, name text)");
+    first.leaveTable(createOptions("archive"), 2);
+    claimTable(first);
+    first.startReplay();
+    if (keepsFirstRecord) {
+      claimTable(first);
+    }
+    second.leaveTable(createOptions("other"), 2);
+    second.startReplay();
+
+    if (isOrderRight) {
+      commitRow(first, 1, 2);
+      commitRow(second, 1, 3);
+    } else {
+      commitRow(second, 1, 3);
+      executeSql("CREATE TABLE other (id bigint, version bigint, name text)");
+      second.endReplay(createOptions("other"));
+      claimTable(second);
+      assertFailure(REJECTED, () -> commitRow(first, 1, 2)).contains("--allow-replay");
+      first.allowReplay();
+      commitRow(first, 2, 2);
+    }
+
+    assertThat(queryText("SELECT version FROM events WHERE id = 1")).containsExactly("3");
+  }
+
   @Test
   void replaysBesideOtherClustersSinksThatAreEarlierOrHaveNoCommit() throws Exception {
     ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");

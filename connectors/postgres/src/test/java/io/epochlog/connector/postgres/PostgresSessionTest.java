@@ -11,6 +11,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.PgBouncer;
 import io.epochlog.testing.PostgresServer;
@@ -221,6 +222,19 @@ final class PostgresSessionTest extends PostgresFixture {
     }
 
     assertThat(queryColumn(server, "SELECT count(*) FROM events")).containsExactly("3");
+  }
+
+  /** The first claim of a keyed sink registers it through a second connection. */
+  @Test
+  void startsAKeyedSinkThroughAPoolOfOneSession(@TempDir Path directory) throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(directory, server, "pool_mode = session", "default_pool_size = 1"));
+    ConnectorOptions options = createOptions(pooler.getPort()).withOption("mode", "upsert");
+    SinkDriver driver =
+        closeAfterTest(new FakeCatalog().submitJob(SCHEMA, "a").addSink(options).createDriver(0));
+
+    ExpectedFailure.assertFailsWith("registering the sink in shard 0", driver::claimVnodes);
   }
 
   @Test

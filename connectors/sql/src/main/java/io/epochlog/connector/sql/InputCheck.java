@@ -92,7 +92,11 @@ final class InputCheck {
         writers.findUnreadableWriter(
             isNewWriter && !writers.getWriters().isEmpty() && !isTableEmpty);
     if (reason.isPresent()) {
-      throw OwnershipChecks.createStop(claim, reason.get(), SharingRules.REPLAY_OPTION);
+      String warning =
+          LaterWriterCheck.isReplaying(claim)
+              ? ". This sink is replaying rows from before it left that table, so without that privilege it may overwrite the later rows of the other sink"
+              : "";
+      throw OwnershipChecks.createStop(claim, reason.get() + warning, SharingRules.REPLAY_OPTION);
     }
   }
 

@@ -9,8 +9,10 @@ import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Stops a replay into a table that the sink has left, before it overwrites the rows of a later
@@ -25,8 +27,6 @@ record LaterWriterCheck(
     SinkClaim claim,
     KnownSinks knownSinks,
     List<String> tableIds) {
-  private static final long LOST_ORDINAL = -1;
-
   /** Returns a check if {@code claim} replays into a former table. No transaction is open. */
   static Optional<LaterWriterCheck> createCheck(
       TargetLocation location, SqlSinkOptions options, SinkClaim claim)
@@ -45,19 +45,28 @@ record LaterWriterCheck(
   /**
    * Gives a new {@code record} the sink's rank among the writers of its table.
    *
-   * @param previous the sink's previous record of that table
-   * @param hasKeptTable whether the sink has had no other table since that record
+   * @param ownRows the sink's records, newest first
+   * @param index that of the row that {@code record} replaces or adds
    * @param hasPermit whether the record applies {@code sink adopt --allow-replay}
    */
   static void assignRank(
       WriterRecord.Builder record,
-      Optional<WriterRecord> previous,
-      boolean hasKeptTable,
+      List<WriterRows.Row> ownRows,
+      int index,
       boolean hasPermit,
       SinkClaim claim) {
+    boolean isReplaying = isReplaying(claim);
+    // A SQLite table loses a sink's id when that sink leaves it.
+    Optional<WriterRecord> previous =
+        ownRows.stream()
+            .filter(row -> row.index() == index || (isReplaying && hasSameName(row, record)))
+            .map(WriterRows.Row::record)
+            .findFirst();
     previous.ifPresent(row -> record.addAllOvertakenSinkIds(row.getOvertakenSinkIdsList()));
-    if (isReplaying(claim) ? !hasPermit : hasKeptTable) {
-      record.setFirstOrdinal(previous.map(LaterWriterCheck::getRank).orElse(LOST_ORDINAL));
+    boolean hasKeptTable = !ownRows.isEmpty() && ownRows.getFirst().index() == index;
+    if (isReplaying ? !hasPermit : hasKeptTable) {
+      long rank = previous.map(LaterWriterCheck::getRank).orElse(-record.getOrdinal());
+      record.setFirstOrdinal(rank).setKeptThroughLoss(isReplaying && rank > 0);
     }
   }
 
@@ -67,14 +76,17 @@ record LaterWriterCheck(
             .readRows(claim.sinkId()).stream()
                 .findFirst()
                 .map(row -> getRank(row.record()))
-                .orElse(LOST_ORDINAL);
+                .orElse(-1L);
     for (ShardReader.FoundTable table : location.listProgressTables()) {
       if (table.isReadable()) {
+        Set<String> checkedSinkIds = new HashSet<>();
         for (WriterRows.Row row :
             new WriterRows(location.connection(), table.name()).readAllRows()) {
           WriterRecord other = row.record();
-          if (getRank(other) > ownRank
-              && hasSameTable(other, table.name())
+          // A sink's newest record of the table comes first.
+          if (hasSameTable(other, table.name())
+              && checkedSinkIds.add(other.getSinkId())
+              && mayBeLater(other, ownRank)
               && hasOvertaken(other, table.name())) {
             throw createStop(other);
           }
@@ -83,19 +95,29 @@ record LaterWriterCheck(
     }
   }
 
-  private static boolean isReplaying(SinkClaim claim) {
+  /** Returns whether {@code claim} replays into a table that its sink has left. */
+  static boolean isReplaying(SinkClaim claim) {
     return claim.ownershipContext().filter(OwnershipContext::isReplayingFormerTable).isPresent();
+  }
+
+  /** A lost record follows all that the store has kept, and has no known order with the others. */
+  private static boolean mayBeLater(WriterRecord other, long ownRank) {
+    return ownRank < 0 ? !other.getKeptThroughLoss() : Math.abs(getRank(other)) > ownRank;
   }
 
   private static long getRank(WriterRecord record) {
     return record.getFirstOrdinal() == 0 ? record.getOrdinal() : record.getFirstOrdinal();
   }
 
-  /** A sink that has claimed the table since a restore has recorded its present id. */
+  private static boolean hasSameName(WriterRows.Row row, WriterRecord.Builder record) {
+    return row.record().getSchemaName().equals(record.getSchemaName())
+        && row.record().getTableName().equals(record.getTableName());
+  }
+
+  /** A record's ids may be from before a restore, and its name from before a rename. */
   private boolean hasSameTable(WriterRecord other, TableName progressTable) {
-    return other.getTableIdsCount() == 0
-        ? WriterRows.getTable(other, progressTable).equals(location.table())
-        : !Collections.disjoint(other.getTableIdsList(), tableIds);
+    return WriterRows.getTable(other, progressTable).equals(location.table())
+        || !Collections.disjoint(other.getTableIdsList(), tableIds);
   }
 
   private boolean hasOvertaken(WriterRecord other, TableName progressTable) throws SQLException {
@@ -114,7 +136,7 @@ record LaterWriterCheck(
     OwnershipContext context = claim.ownershipContext().orElseThrow();
     return OwnershipChecks.createStop(
         claim,
-        "table %s lacks rows that this sink committed before it left that table, and they could overwrite those of its later writer, sink %s of job %s. Restore a backup from before the rows of that sink, and resume it only once this one has caught up; or write the lost rows to this sink's present table: epochlog sink rewind %s %s --current-options. If the two sinks have no key in common, the replay is safe"
+        "table %s lacks rows that this sink committed before it left that table, and they could overwrite those of another writer, sink %s of job %s. Restore a backup from before the rows of that sink, and resume it only once this one has caught up; or write the lost rows to this sink's present table: epochlog sink rewind %s %s --current-options. If that sink had the table first, or the two have no key in common, the replay is safe"
             .formatted(
                 location.table(),
                 other.getSinkName(),

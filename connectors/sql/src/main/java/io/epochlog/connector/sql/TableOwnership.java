@@ -523,19 +523,16 @@ final class TableOwnership {
       throws SQLException {
     int index =
         ownRows.stream().mapToInt(WriterRows.Row::index).min().orElse(WriterRows.INPUT_INDEX) - 1;
-    Optional<WriterRecord> previous = Optional.empty();
     for (WriterRows.Row row : ownRows) {
       if (isSameTable(row.record())) {
         index = row.index();
-        previous = Optional.of(row.record());
         TableIdentities identities = new TableIdentities(location);
         record.addAllPartitions(identities.listPartitions(row.record(), location.progressTable()));
         record.setMatchedByName(identities.isAmbiguous(row.record(), location.progressTable()));
         break;
       }
     }
-    boolean hasKeptTable = previous.isPresent() && ownRows.getFirst().index() == index;
-    LaterWriterCheck.assignRank(record, previous, hasKeptTable, allowsReplay(ownRows), claim);
+    LaterWriterCheck.assignRank(record, ownRows, index, allowsReplay(ownRows), claim);
     // A new marker would separate the table from the records that have its lost one.
     if (!writers.hasAmbiguousMatch()) {
       location.getPublicCatalog().markTable(location.table());
