@@ -23,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,6 +142,7 @@ abstract class PostgresLockContract extends PostgresTableContract {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Timeout(150)
   void commitsARowThatOutlastsTheNetworkTimeoutAtARetry(boolean isDeferred) throws Exception {
     openDriver(1).close();
     createTrigger("BEFORE INSERT", "PERFORM pg_sleep(10)");
