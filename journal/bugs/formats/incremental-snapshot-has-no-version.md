@@ -4,7 +4,7 @@
 
 **Cause.** Those events have a null `source.lsn`, which the source saved.
 
-**Fix.** While a sink has a version, such a row gets the first element of `source.sequence`, the last commit that the connector has streamed. That exceeds every earlier change in every partition. As after any snapshot, later changes get at least that value. Without a versioned sink the null stays, and makes the saved rows unproven for a later one. An event without that element stays null.
+**Fix.** While a sink has a version, such a row gets the first element of `source.sequence`, the last commit that the connector has streamed. That exceeds every earlier change in every partition. As after any snapshot, later changes get at least that value. Without a versioned sink the null stays, and makes the saved rows unproven for a later one. Before the first commit, as a tester showed with `read.only`, that element is null, and the row gets the second, the stream's position.
 
 **Rejected.** The partition's highest version is unknown after an upgrade, and to a new job on a filled table.
 

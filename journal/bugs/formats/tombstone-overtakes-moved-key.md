@@ -4,7 +4,7 @@
 
 **Cause.** The delete event has a version, but the tombstone after it has none. One that was unread at the increase could be saved after its key's later insert in another partition.
 
-**Fix.** Once a topic has gained partitions, a job that maps `lsn` and has a versioned sink omits a tombstone that directly follows the delete event of its record key. The delete's [minimum version](waiting-insert-loses-to-delete.md) then orders a waiting insert.
+**Fix.** Once a topic has gained partitions, a job that maps `lsn` and has a versioned sink omits a tombstone that directly follows the delete event of its key. The delete's [position](waiting-insert-loses-to-delete.md) then orders a waiting insert.
 
 **What remains.** A tombstone is still saved if a reader starts at it, if compaction has removed its event, or if keys can be in several partitions. It stops the sink as documented, and so does one from before the increase.
 

@@ -135,6 +135,11 @@ final class ChangeEventDecoder {
     }
   }
 
+  /** See {@link EventVersions#handleTombstone}. */
+  void handleTombstone(SourceRecord record, RowBatch output) {
+    versions.handleTombstone(record, output);
+  }
+
   /** Returns null for an event without a new row. */
   @Nullable EventFields findEventFields(SourceRecord record) {
     String operation = readSummary(record);

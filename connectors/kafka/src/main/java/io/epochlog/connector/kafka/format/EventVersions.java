@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.format;
 import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
@@ -31,6 +32,7 @@ final class EventVersions {
 
   private final List<VersionColumn> columns;
   private final Function<SourceRecord, OptionalLong> positionReader;
+  private final KeyHasher hasher;
   private final boolean allowsOtherKey;
   private final boolean appliesOverlappingDeletes;
 
@@ -38,6 +40,7 @@ final class EventVersions {
   EventVersions(
       Schema schema, RecordFormat format, Function<SourceRecord, OptionalLong> positionReader) {
     this.positionReader = positionReader;
+    hasher = new KeyHasher(schema);
     allowsOtherKey = format.allowsOtherKey();
     appliesOverlappingDeletes = format.getDebezium().appliesOverlappingDeletes();
     columns =
@@ -65,7 +68,7 @@ final class EventVersions {
     for (VersionColumn column : columns) {
       ColumnVector values = output.getColumn(column.index());
       if (column.isLsn() && operation.equals("r") && values.isNull(firstRow)) {
-        setLastCommitPosition(record, column.index(), values, firstRow);
+        setLastCommitPosition(record, values, firstRow);
       }
       for (int row = firstRow; row < output.getRowCount() && !values.isNull(row); row++) {
         long version = values.getLong(row);
@@ -80,23 +83,40 @@ final class EventVersions {
               "the delete was made during a snapshot, and would win against an insert of its key that was made then in another partition or topic; set %s: true, and once the job has caught up, update any row in the source that was deleted and inserted again during the snapshot"
                   .formatted(DebeziumOptions.OVERLAPPING_DELETES));
         }
+        if (column.isLsn()
+            && !snapshot.getDeletes().isEmpty()
+            && !operation.equals("r")
+            && output.getOperation(row) == Operation.INSERT) {
+          version = snapshot.resolveInsertPosition(hasher.computeHash(output, row), version);
+        }
         // A transaction that commits after the snapshot may have made its changes before it. Of
         // equal versions in one partition, the later row wins.
         values.getLongVector(0)[row] =
             snapshot.resolveVersion(column.index(), version, operation.equals("r"));
         if (column.isLsn() && output.getOperation(row) == Operation.DELETE) {
-          snapshot.recordDelete(column.index(), version, record);
+          snapshot
+              .getDeletes()
+              .addDelete(hasher.computeHash(output, row), version, record.getOffset());
         }
       }
     }
   }
 
+  /** Removes the last row of {@code output}, a tombstone's, if its delete event suffices. */
+  void handleTombstone(SourceRecord record, RowBatch output) {
+    SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
+    int row = output.getRowCount() - 1;
+    if (!snapshot.getDeletes().isEmpty()
+        && !snapshot.acceptTombstone(hasher.computeHash(output, row), record.getOffset())) {
+      output.removeRows(row, row + 1);
+    }
+  }
+
   /** An event of an incremental snapshot has no position, and follows all streamed commits. */
-  private void setLastCommitPosition(
-      SourceRecord record, int column, ColumnVector values, int row) {
+  private void setLastCommitPosition(SourceRecord record, ColumnVector values, int row) {
     SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
     if (!snapshot.adjustsVersions()) {
-      snapshot.recordMissingVersion(column);
+      snapshot.recordMissingVersion();
       return;
     }
     OptionalLong position = positionReader.apply(record);

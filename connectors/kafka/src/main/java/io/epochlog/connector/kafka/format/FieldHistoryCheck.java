@@ -40,8 +40,12 @@ final class FieldHistoryCheck {
 
   private static final Pattern BASE64_PATTERN = Pattern.compile("[\\w+/=-]+");
 
-  /** The first element of {@code source.sequence}, an array that the decoder may leave quoted. */
-  private static final Pattern LAST_COMMIT_PATTERN = Pattern.compile("\"?\\[\\\\?\"(\\d{1,18})\\D");
+  /**
+   * The last commit in {@code source.sequence} or, before the first, the position of the stream.
+   * The decoder may leave that array quoted.
+   */
+  private static final Pattern LAST_COMMIT_PATTERN =
+      Pattern.compile("\"?\\[(?:null,)?\\\\?\"(\\d{1,18})\\D");
 
   private static final int BEFORE_COLUMN = 0;
   private static final int LSN_COLUMN = 1;

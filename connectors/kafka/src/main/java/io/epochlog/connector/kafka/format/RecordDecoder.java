@@ -82,9 +82,7 @@ public final class RecordDecoder {
 
   /** Appends the deletion of a tombstone's key. */
   public void appendDeletion(SourceRecord record, RowBatch output, VnodeRange vnodes) {
-    if (changeEvents != null
-        && (!changeEvents.hasRowKey(record)
-            || record.getFieldHistory().getSnapshotVersions().omitsTombstone(record))) {
+    if (changeEvents != null && !changeEvents.hasRowKey(record)) {
       // The delete event that precedes it has deleted the row.
       return;
     }
@@ -101,7 +99,9 @@ public final class RecordDecoder {
       }
       metadata.setColumns(row, record);
       row.endRow(Operation.DELETE, vnodes);
-      record.getFieldHistory().getSnapshotVersions().recordTombstone(record);
+      if (changeEvents != null) {
+        changeEvents.handleTombstone(record, output);
+      }
     } catch (InputException | InvalidValueException e) {
       throw new InputException("the tombstone's key: " + e.getMessage());
     }

@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.format;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -10,8 +9,7 @@ import java.util.TreeMap;
 
 /**
  * The highest values that one partition's snapshot events have had in the columns of {@link
- * EventVersions}, and the highest position of its deletes that no tombstone has followed. It is
- * part of the split's offset.
+ * EventVersions}, and its {@link RecentDeletes}. It is part of the split's offset.
  */
 public final class SnapshotVersions {
   private final Map<Integer, Long> versionsByColumn = new TreeMap<>();
@@ -22,11 +20,7 @@ public final class SnapshotVersions {
   private long minVersionOffset;
   private boolean mayShareKeys;
   private boolean hasMovedKeys;
-  private long tombstoneOffset = -1;
-  private ByteString tombstoneKey = ByteString.EMPTY;
-
-  /** The versions before the delete that a tombstone at {@link #tombstoneOffset} would follow. */
-  private Map<Integer, Long> versionsBeforeDelete = Map.of();
+  private final RecentDeletes deletes = new RecentDeletes();
 
   /** Adds what {@link #writeVersions} has written. */
   public void readVersions(CodedInputStream input) throws IOException {
@@ -35,6 +29,7 @@ public final class SnapshotVersions {
       versionsByColumn.put(input.readInt32(), input.readInt64());
     }
     columnsPosition = input.readInt64();
+    deletes.readDeletes(input);
   }
 
   /** Writes the encoding that docs/storage-format.md describes. */
@@ -46,10 +41,14 @@ public final class SnapshotVersions {
       output.writeInt64NoTag(entry.getValue());
     }
     output.writeInt64NoTag(columnsPosition);
+    deletes.writeDeletes(output);
   }
 
   public boolean isEmpty() {
-    return versionsByColumn.isEmpty() && columnsPosition == 0;
+    return versionsByColumn.isEmpty()
+        && columnsPosition == 0
+        && deletes.isEmpty()
+        && !hasLowerSavedVersion;
   }
 
   /** Returns whether a change was saved with a lower version than the snapshot before it. */
@@ -132,53 +131,34 @@ public final class SnapshotVersions {
   }
 
   /** Records a snapshot row that was saved without a version, because no sink had one. */
-  void recordMissingVersion(int column) {
-    // The flag is stored only with a version.
-    addSnapshotVersion(column, 0);
+  void recordMissingVersion() {
     hasLowerSavedVersion = true;
   }
 
-  /**
-   * Orders later changes after the delete event {@code record}. An insert is logged before it waits
-   * for the transaction that deletes its key, so its position can be the lower one. If keys are
-   * shared, a raised delete would win against its key's insert in another partition.
-   */
-  void recordDelete(int column, long position, SourceRecord record) {
-    if (mayShareKeys) {
-      return;
-    }
-    if (tombstoneOffset != record.getOffset() + 1) {
-      tombstoneOffset = record.getOffset() + 1;
-      tombstoneKey = copyKey(record);
-      versionsBeforeDelete = Map.copyOf(versionsByColumn);
-    }
-    addSnapshotVersion(column, position);
+  RecentDeletes getDeletes() {
+    return deletes;
+  }
+
+  /** Returns the position to save for an insert, which follows any delete of its key. */
+  long resolveInsertPosition(long keyHash, long position) {
+    long raisedPosition = deletes.raisePosition(keyHash, position);
+    hasLowerSavedVersion |= !adjustsVersions && raisedPosition != position;
+    return adjustsVersions ? raisedPosition : position;
   }
 
   /**
-   * Returns whether {@code tombstone} only repeats a delete that has a version. Without one, a sink
-   * could not order it against the row of a moved key.
+   * Returns whether to save a tombstone. It has no version, so a sink could not order it against
+   * the row of a moved key. A key's versions restart after one that is saved.
    */
-  boolean omitsTombstone(SourceRecord tombstone) {
-    return adjustsVersions && hasMovedKeys && followsItsDelete(tombstone);
-  }
-
-  /** A key's versions restart after its tombstone, so the preceding delete needs no raise. */
-  void recordTombstone(SourceRecord tombstone) {
-    if (followsItsDelete(tombstone)) {
-      versionsByColumn.clear();
-      versionsByColumn.putAll(versionsBeforeDelete);
+  boolean acceptTombstone(long keyHash, long offset) {
+    if (adjustsVersions
+        && hasMovedKeys
+        && !mayShareKeys
+        && deletes.followsDelete(keyHash, offset)) {
+      return false;
     }
-  }
-
-  private boolean followsItsDelete(SourceRecord tombstone) {
-    return tombstone.getOffset() == tombstoneOffset && copyKey(tombstone).equals(tombstoneKey);
-  }
-
-  private static ByteString copyKey(SourceRecord record) {
-    return record.getKeyLength() <= 0
-        ? ByteString.EMPTY
-        : ByteString.copyFrom(record.getData(), record.getKeyStart(), record.getKeyLength());
+    deletes.removeDelete(keyHash);
+    return true;
   }
 
   private long raiseVersion(int column, long version) {

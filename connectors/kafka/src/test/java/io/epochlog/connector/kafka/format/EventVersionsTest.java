@@ -2,7 +2,10 @@ package io.epochlog.connector.kafka.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.epochlog.testing.ExpectedFailure;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,7 +34,7 @@ class EventVersionsTest {
 
   /** PostgreSQL logs an insert before it waits for the transaction that deletes its key. */
   @ParameterizedTest
-  @CsvSource({"true, -1, 50", "true, 1, 40", "true, 2, 50", "false, -1, 40"})
+  @CsvSource({"true, -1, 50", "true, 1, 40", "true, 2, 40", "false, -1, 40"})
   void raisesAnInsertAboveADeleteThatNoTombstoneFollows(
       boolean hasVersions, long tombstoneOffset, long expectedVersion) {
     DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
@@ -64,15 +67,66 @@ class EventVersionsTest {
         .isEqualTo(hasGrown ? "INSERT 1|50" : "INSERT 1|40");
   }
 
-  @Test
-  void ordersAWaitingInsertAfterADeleteIfKeysCanBeInSeveralPartitions() {
-    DecoderFixture fixture = readSnapshotWithOtherKey(/* appliesDeletes= */ false);
-    assertThat(fixture.decodeText(null, formatEvent("d", 70))).isEqualTo("DELETE 1|70");
+  /** A raised change would win against its key's later one in another partition. */
+  @ParameterizedTest
+  @CsvSource({"true, u, UPDATE_AFTER", "true, c, INSERT", "false, c, INSERT"})
+  void raisesNoChangeAboveTheDeleteOfAnotherKey(
+      boolean hasVersions, String operation, String expectedOperation) {
+    DecoderFixture fixture = createVersionedFixture(hasVersions);
+    fixture.decodeText(null, formatEvent("d", 50).replace("'id':1", "'id':2"));
 
-    String result = fixture.decodeText(null, formatEvent("c", 60));
+    assertThat(fixture.decodeText(null, formatEvent(operation, 40)))
+        .isEqualTo(expectedOperation + " 1|40");
+    assertThat(fixture.getSnapshotVersions().hasLowerSavedVersion()).isFalse();
+  }
+
+  @Test
+  void raisesAWaitingInsertAfterARecovery() throws IOException {
+    assertThat(decodeInsertAfterDeletes(RecentDeletes.MAX_STORED_KEY_COUNT, /* recovers= */ true))
+        .isEqualTo("INSERT 1|70");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "17, true", "1025, false"})
+  void ordersAWaitingInsertAfterADeleteThatItsReaderLacks(int deleteCount, boolean recovers)
+      throws IOException {
+    String result = decodeInsertAfterDeletes(deleteCount, recovers);
 
     ExpectedFailure.assertFailsWith(
         "INSERT 1|60", () -> assertThat(result).matches("INSERT 1\\|7\\d|rejected.*"));
+  }
+
+  /** The first delete has the insert's key. Without a delete, that is in another partition. */
+  private static String decodeInsertAfterDeletes(int deleteCount, boolean recovers)
+      throws IOException {
+    DecoderFixture fixture = createVersionedFixture(/* hasVersions= */ true);
+    for (int id = 1; id <= deleteCount; id++) {
+      fixture.decodeText(null, formatEvent("d", 70).replace("'id':1", "'id':" + id));
+    }
+    if (recovers) {
+      ByteString.Output offset = ByteString.newOutput();
+      CodedOutputStream output = CodedOutputStream.newInstance(offset);
+      fixture.getSnapshotVersions().writeVersions(output);
+      output.flush();
+      fixture = createVersionedFixture(/* hasVersions= */ true);
+      fixture.getSnapshotVersions().readVersions(offset.toByteString().newCodedInput());
+    }
+    return fixture.decodeText(null, formatEvent("c", 60));
+  }
+
+  private static DecoderFixture createVersionedFixture(boolean hasVersions) {
+    DecoderFixture fixture = createEventFixture("lsn int64 $event.source.lsn");
+    fixture.getSnapshotVersions().configureAdjustment(hasVersions, /* mayShareKeys= */ false);
+    return fixture;
+  }
+
+  @Test
+  void givesAnIncrementalSnapshotBeforeTheFirstCommitThePositionOfTheStream() {
+    assertThat(
+            createVersionedFixture(/* hasVersions= */ true)
+                .decodeText(
+                    null, "{'op':'r','after':{'id':1},'source':{'sequence':'[null,\\'50\\']'}}"))
+        .isEqualTo("INSERT 1|50");
   }
 
   @ParameterizedTest

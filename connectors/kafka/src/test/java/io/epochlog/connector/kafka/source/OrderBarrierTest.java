@@ -282,6 +282,21 @@ class OrderBarrierTest {
     }
   }
 
+  /** The ended topic has a record that the job never reads. */
+  @Test
+  void provesAnOrderedPrefixBesideAnEndedTopic() throws Exception {
+    try (KafkaTopic ended = new KafkaTopic(cluster, 1)) {
+      ended.sendValues(0, List.of(formatRow(1, 1)));
+      setup.setOption("topic", topic.getName(), ended.getName());
+      setup.setOption("end_offsets." + ended.getName(), "0");
+      try (SourceJob job = submitJob(KEY_ORDER)) {
+        List<OrderedPrefix> proven = job.collectOrderedPrefixes();
+
+        ExpectedFailure.assertFailsWith("not to be empty", () -> assertThat(proven).isNotEmpty());
+      }
+    }
+  }
+
   /** The record of the added topic is older than the prefix. */
   @Test
   void ignoresAnOrderedPrefixFromBeforeAnAddedTopic() throws Exception {

@@ -20,7 +20,7 @@ class PartitionHistoryTest {
     history
         .getFields()
         .getSnapshotVersions()
-        .readVersions(CodedInputStream.newInstance(new byte[] {1, 1, 1, 50, 0}));
+        .readVersions(CodedInputStream.newInstance(new byte[] {1, 1, 1, 50, 0, 0}));
     ByteString offset = history.addPrefix(position);
 
     PartitionHistory restored = new PartitionHistory(offset);

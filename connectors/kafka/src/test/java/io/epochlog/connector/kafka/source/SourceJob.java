@@ -1,5 +1,8 @@
 package io.epochlog.connector.kafka.source;
 
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -18,12 +21,14 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A submitted source with its saved offsets, which can be paused and updated like a job's. */
@@ -111,6 +116,32 @@ final class SourceJob implements AutoCloseable {
                     prefix -> prefix != null && prefix.offsetsByTopic().equals(offsetsByTopic)));
     close();
     prefixInterval = OrderedPrefixTracker.DEFAULT_INTERVAL;
+  }
+
+  /** Returns what four requests of a tracker prove at the saved offsets. */
+  List<OrderedPrefix> collectOrderedPrefixes() {
+    TopicSet topics = TopicSet.parse(stored);
+    AtomicInteger requestCount = new AtomicInteger();
+    OrderedPrefixTracker tracker =
+        new OrderedPrefixTracker(
+            topics,
+            Lists.transform(
+                topics.names(), name -> KafkaOptions.parse(topics.selectOptions(stored, name))),
+            () -> {
+              requestCount.incrementAndGet();
+              return CompletableFuture.completedFuture(createSplits(offsets));
+            },
+            Duration.ZERO);
+    List<OrderedPrefix> proven = new ArrayList<>();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInSameThread()
+        .until(
+            () -> {
+              tracker.pollPrefix().ifPresent(proven::add);
+              return requestCount.get() > 4;
+            });
+    return proven;
   }
 
   /** Makes the first proposals of {@code count} partitions enter one checkpoint. */
