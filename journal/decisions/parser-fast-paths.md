@@ -47,3 +47,5 @@ What remains of a Kafka JSON row, in a profile before the last JSON change: pars
 ## The buffer pool is removed
 
 The pool of fetch buffers (`61b5f6fe`) held heap outside the jobs' reservations, and a worker then exited in `KafkaMemoryIT.readsTheBacklogOfFiftyJobs`. That worker's log was not kept, so the pool is the suspected cause. The Kafka figures above include the pool, and were not measured again.
+
+Without the pool, two later runs of that test on a machine with a load average of about 200 passed with no full collection. The most that one of their four workers held after a collection was 554 MiB of 1 GiB. That does not identify the cause.
