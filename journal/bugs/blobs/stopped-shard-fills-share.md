@@ -13,3 +13,11 @@
 **What remains.** If every other share covers its cap, only the space that is guaranteed to nobody is lent. The other job's sink may or may not go down next, and lending is right in only one of these cases.
 
 **Tests.** `DiskBudgetTest.reachesTheCapWhileOneShardIsDown`, `keepsAShareThatCoversItsCapBesideAJobThatNeedsMore`. The expected failure is `reachesTheCapWhileOneShardIsDownBesideAnUnusedShareThatCoversItsCap`.
+
+## Two faults of that fix
+
+An independent model tester of the fix found both on real processes.
+
+**A regression.** With three jobs, the bytes of a grown share lowered the common level of the limits, so a job whose share covered its cap of 76 MiB was throttled at 68.7. My test had only two jobs. Such a share is now a floor of its limit whenever all of them fit beside the used bytes, so only jobs with unreachable caps yield. Test: `keepsACoveredShareBesideAGrownAndAnUnlimitedJob`.
+
+**An external job reached half of its cap,** because its need omitted the commit reserve. Test: `reachesTheCapOfAnExternalJobOutsideItsCommitReserveWhileOneShardIsDown`.

@@ -22,7 +22,7 @@
 
 **Cause.** A checkpoint may be prepared while its cuts are in staging and its predecessors are uncommitted, so neither was checked. The acceptance also left the outside writers open, and reused their attempt numbers, on which a checkpoint's digest depends.
 
-**Fix.** The acceptance now needs feature level 0.5, so it closes every attempt and skips the lost numbers. The leader prepares no new checkpoint with an uncommitted cut from before the loss. A stored one is still restored. It also refuses an embedded checkpoint whose predecessor is neither committed nor prepared, which covers a restore of the whole cluster.
+**Fix.** The acceptance now needs feature level 0.5, so it closes every attempt and skips the lost numbers. The leader prepares no new checkpoint with an uncommitted cut from before the loss. A stored one is still restored. It also refuses an embedded checkpoint whose predecessor is neither committed nor prepared, as after a restore of the whole cluster. An independent model tester then showed a restore that lost only the predecessor's commit, so the client also sends the last epoch whose commit it has seen. A cut that such a restore has lost still looks like one in staging.
 
 **Rejected.** Requiring staged cuts, because `beginStaging` exists to overlap the two.
 

@@ -30,7 +30,7 @@ They must check no other epoch, because beside an `upsert` sink a lone `UPDATE_B
 
 An unrecorded cut can be staged before the sink and committed after it. Checking one more epoch would be a guess, since several checkpoints can be pending, and it would stop every `--from latest` of an application of 0.3.0 that changes keys.
 
-From feature level 0.5, the command that adds the sink records each attempt's last staged cut. The commit of such a cut without a report raises the bound, and restarts the `upsert` sinks in the same entry. At feature level 0.3, the leader refuses to prepare a checkpoint that reports an open update beside an `upsert` sink, which needs no state.
+From feature level 0.5, the command that adds the sink records each attempt's last staged cut. The commit of such a cut without a report raises the bound, and restarts the `upsert` sinks in the same entry. So does a later cut that covers it; the first version missed that, as an independent model tester showed with a dropped cut. At feature level 0.3, the leader refuses to prepare a checkpoint that reports an open update beside an `upsert` sink, which needs no state.
 
 What remains is a [known issue](../../../docs/known-issues.md#lost-doubled-or-wrong-rows) below level 0.5, where no command may record the cuts.
 

@@ -72,6 +72,19 @@ class ExternalLossTest extends ExternalRunFixture {
     assertRefused(() -> prepareAndClose(0, lost, 1), "has no record of epoch 1");
   }
 
+  @Test
+  void refusesAnEmbeddedCheckpointAfterACommitThatTheLogLacks() {
+    ExternalCheckpoint stored = prepareAndClose(0, fetchStart(0), 1);
+    ExternalCheckpoint.Builder previous = stored.toBuilder();
+    previous.getSenderBuilder().setCommittedEpoch(1);
+
+    assertRefused(() -> prepareAndClose(0, previous.build(), 1), "lost the commit of epoch 1");
+
+    commitCheckpoint(markStored(stored, 0));
+    commitCheckpoint(prepareAndClose(0, previous.build(), 1));
+    assertRows(2, 0);
+  }
+
   private void acceptLoss() {
     coordinator.getHeartbeat("blob-0").setHighestBlobId(999);
     coordinator.getLog().acceptLoss();

@@ -44,6 +44,9 @@ public final class CheckpointSession {
   private final DescribeLogResponse log;
   private final CheckpointSender sender;
 
+  /** The last epoch that this session has committed since it restored, or 0. */
+  private volatile long committedEpoch;
+
   CheckpointSession(
       CoordinatorCalls coordinator, DescribeLogResponse log, String owner, long runId) {
     this(coordinator, log, CheckpointSender.newBuilder().setOwner(owner).setRunId(runId).build());
@@ -69,6 +72,7 @@ public final class CheckpointSession {
 
   /** Returns the end of the log. An order barrier follows it in the chain {@code chainId}. */
   public Head fetchHead(long chainId) {
+    committedEpoch = 0;
     DescribeLogResponse current = describeLog();
     ExternalCheckpoint head = new Checkpoint(current.getLogId(), current.getHead()).toMessage();
     return new Head(
@@ -106,7 +110,11 @@ public final class CheckpointSession {
     coordinator.call(
         Request.newBuilder()
             .setPrepareCheckpoint(
-                createMessage(checkpoint, sender.toBuilder().addAllLocations(locations))));
+                createMessage(
+                    checkpoint,
+                    sender.toBuilder()
+                        .addAllLocations(locations)
+                        .setCommittedEpoch(committedEpoch))));
   }
 
   /**
@@ -115,6 +123,7 @@ public final class CheckpointSession {
   public void verifyCheckpoint(Checkpoint checkpoint) {
     ExternalCheckpoint message = createMessage(checkpoint, sender.toBuilder().setIsStored(true));
     coordinator.call(Request.newBuilder().setVerifyRestore(message));
+    committedEpoch = 0;
     if (message.getSegmentsCount() > 0) {
       coordinator.call(Request.newBuilder().setPrepareCheckpoint(message));
     }
@@ -159,6 +168,7 @@ public final class CheckpointSession {
     coordinator.call(
         Request.newBuilder()
             .setCommitCuts(createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
+    committedEpoch = checkpoint.getEpoch();
   }
 
   private DescribeLogResponse describeLog() {

@@ -98,6 +98,9 @@ final class DiskBudget {
   private final long[] limits;
   private final long[] available;
 
+  /** The part of each share that the bytes which others hold above theirs do not cut. */
+  private final long[] keptShares;
+
   /** The level to which limits are cut, given what the jobs already hold. */
   private final long limitLevel;
 
@@ -122,8 +125,10 @@ final class DiskBudget {
 
     long[] used = mapJobs(job -> jobs.get(job).usedBytes());
     long reachableBytes = Math.min(capacityBytes, sumJobs(job -> used[job]) + space.freeBytes());
-    limitLevel = findLevel(reachableBytes, used, demands, true);
-    long[] assigned = assignBytes(reachableBytes, used, limitLevel, shareLevel);
+    keptShares = findKeptShares(reachableBytes, shareLevel);
+    long[] floors = mapJobs(job -> Math.max(used[job], keptShares[job]));
+    limitLevel = findLevel(reachableBytes, floors, demands, true);
+    long[] assigned = assignBytes(reachableBytes, floors, limitLevel, shareLevel);
     long spareBytes =
         Math.max(
             0,
@@ -248,7 +253,22 @@ final class DiskBudget {
             - usage.reclaimableBytes()
             - usage.abortedBytes();
     long rowBytes = Math.max(Math.min(usage.capBytes(), capacityBytes), 2 * usage.stagedBytes());
-    return Math.max(demands[job], rowBytes + usage.guaranteedBytes() + pinnedBytes);
+    long neededBytes = rowBytes + usage.guaranteedBytes() + pinnedBytes;
+    if (usage.external() && pinnedBytes > usage.capBytes() / CAP_PER_OVERHEAD) {
+      // The commit reserve is no space for a backlog.
+      neededBytes += Math.min(MAX_COMMIT_RESERVE_BYTES, neededBytes / CAP_PER_OVERHEAD);
+    }
+    return Math.max(demands[job], neededBytes);
+  }
+
+  /** Returns the shares that cover their jobs' caps, if all fit beside the used bytes, or zeros. */
+  private long[] findKeptShares(long totalBytes, long shareLevel) {
+    long[] covering =
+        mapJobs(
+            job -> jobs.get(job).capBytes() <= shareLevel ? Math.min(shareLevel, demands[job]) : 0);
+    return sumJobs(job -> Math.max(jobs.get(job).usedBytes(), covering[job])) <= totalBytes
+        ? covering
+        : new long[jobs.size()];
   }
 
   /**
@@ -318,7 +338,9 @@ final class DiskBudget {
   private long computeBorrowedRetention(int job) {
     Usage usage = jobs.get(job);
     return Math.clamp(
-        usage.usedBytes() - usage.reclaimableBytes() - Math.min(limitLevel, demands[job]),
+        usage.usedBytes()
+            - usage.reclaimableBytes()
+            - Math.max(keptShares[job], Math.min(limitLevel, demands[job])),
         0,
         usage.retainedBytes());
   }

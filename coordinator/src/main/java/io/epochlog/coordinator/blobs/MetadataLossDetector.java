@@ -155,7 +155,7 @@ final class MetadataLossDetector {
       return Optional.empty();
     }
     return Optional.of(
-        "no sink task starts, because the leader has not heard from the blob nodes %s and cannot rule out lost checkpoints; start them, or run epochlog node remove for those that are gone"
+        "no new sink task starts, because the leader has not heard from the blob nodes %s and cannot rule out lost checkpoints; start them, or run epochlog node remove for those without replicas"
             .formatted(getUncheckedNodeIds()));
   }
 

@@ -9,6 +9,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DiskBudgetTest {
   private static final long CAPACITY_BYTES = 9000;
@@ -199,6 +201,42 @@ class DiskBudgetTest {
 
       assertThat(budget.getAllocation(0).availableBytes()).isGreaterThanOrEqualTo(6250);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2400, 3200})
+  void keepsACoveredShareBesideAGrownAndAnUnlimitedJob(long capBytes) {
+    Usage sized = createUsage(capBytes, 0, 0);
+    Usage unlimited = createUsage(Long.MAX_VALUE, 0, 0);
+    long shareBytes =
+        divideDisks(sized, createStagingUsage(0), unlimited).getAllocation(0).shareBytes();
+    long usedBytes = 0;
+    for (int step = 0; step < 1000; step++) {
+      usedBytes +=
+          divideDisks(sized, createStagingUsage(usedBytes), unlimited)
+              .getAllocation(1)
+              .availableBytes();
+    }
+
+    assertThat(shareBytes).isGreaterThanOrEqualTo(capBytes);
+    assertThat(usedBytes).isGreaterThan(2000);
+    for (Usage grown : List.of(createStagingUsage(usedBytes), createUsage(800, usedBytes, 0))) {
+      assertThat(divideDisks(sized, grown, unlimited).getAllocation(0).availableBytes())
+          .isGreaterThanOrEqualTo(shareBytes);
+    }
+  }
+
+  @Test
+  void reachesTheCapOfAnExternalJobOutsideItsCommitReserveWhileOneShardIsDown() {
+    long usedBytes = 0;
+    for (int step = 0; step < 1000; step++) {
+      Usage sharded = new Usage(400, usedBytes, usedBytes / 4, 0, 0, 0, 0, 0, 0, true);
+      DiskBudget.Allocation allocation =
+          divideDisks(createUsage(Long.MAX_VALUE, 0, 0), sharded).getAllocation(1);
+      usedBytes += Math.max(0, allocation.availableBytes() - allocation.commitReserveBytes());
+    }
+
+    assertThat(usedBytes / 4).isGreaterThan(390);
   }
 
   /** Saved rows cannot be given back if the other job's sink goes down too. */

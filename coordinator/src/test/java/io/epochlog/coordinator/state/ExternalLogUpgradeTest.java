@@ -95,6 +95,19 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
   }
 
   @Test
+  void upsertSinkChecksALaterCutThatCommitsOneFromBeforeIt() {
+    raiseFeatureLevel(FeatureLevel.V0_5);
+    openWriter(/* shardCount= */ 1);
+    prepareEpoch(1);
+    SinkSpec sink = addUpsertSink();
+    ExternalCheckpoint.Builder covering = prepareEpoch(2).toBuilder();
+
+    commitCheckpoint(covering.setId(covering.getId().toBuilder().setEpoch(1)).build());
+
+    assertThat(getExternalLog().findLastUncheckedUpdateEpoch(sink)).isOne();
+  }
+
+  @Test
   void upsertSinkChecksACutThatWasPreparedBeforeItBelowTheLatestLevel() {
     openWriter(/* shardCount= */ 1);
     ExternalCheckpoint pending = prepareEpoch(1);

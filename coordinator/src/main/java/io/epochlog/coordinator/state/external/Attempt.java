@@ -162,11 +162,9 @@ public final class Attempt {
     lastCutBeforeUpsertSink = lastStagedCut;
   }
 
-  /**
-   * Returns whether the uncommitted cut {@code number} was staged before the job's upsert sinks.
-   */
+  /** Returns whether a commit of cut {@code number} includes one from before the upsert sinks. */
   boolean precedesUpsertSink(long number) {
-    return number > lastCommittedCut && number <= lastCutBeforeUpsertSink;
+    return number > lastCommittedCut && lastCommittedCut < lastCutBeforeUpsertSink;
   }
 
   void markClosed() {

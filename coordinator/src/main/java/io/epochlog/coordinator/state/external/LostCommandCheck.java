@@ -31,6 +31,14 @@ final class LostCommandCheck {
           number,
           log.getSpec().getName());
     }
+    long confirmedEpoch = checkpoint.getSender().getCommittedEpoch();
+    require(
+        checkpoint.getSender().getRunId() != 0 || confirmedEpoch <= log.getCommittedEpoch().value(),
+        ErrorCode.FAILED_PRECONDITION,
+        "job %s is at epoch %s, so the coordinators have lost the commit of epoch %d; restore the last stored checkpoint and open new writers",
+        log.getSpec().getName(),
+        log.getCommittedEpoch(),
+        confirmedEpoch);
     long previousEpoch = checkpoint.getId().getEpoch() - 1;
     require(
         checkpoint.getSender().getRunId() != 0 || previousEpoch <= findLastKnownEpoch(log),
