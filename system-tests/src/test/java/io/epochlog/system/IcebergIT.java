@@ -3,14 +3,19 @@ package io.epochlog.system;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochlog.cli.cluster.LocalNode;
 import io.epochlog.rpc.proto.ColumnMessage;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.tls.Role;
 import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,7 +23,12 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.AutoClose;
@@ -61,9 +71,14 @@ class IcebergIT {
 
   /** The frozen committer's update and its successor's both wait in the catalog, and then race. */
   private void freezeCommitterInsideItsCommit() throws Exception {
-    LocalNode committer = findCommitter();
+    LocalNode committer;
     try (Connection _ = blockCommits()) {
-      waitForBlockedCommits(1);
+      // The sink task may have moved since any status that has named its worker.
+      committer =
+          await()
+              .atMost(Duration.ofMinutes(2))
+              .until(this::findBlockedWorker, Optional::isPresent)
+              .orElseThrow();
       committer.freezeProcess();
       waitForBlockedCommits(2);
     }
@@ -142,6 +157,49 @@ class IcebergIT {
             .getSinks(0)
             .getWaitingFor(0);
     return cluster.getCluster().getNode(reader.substring(COMMITTER_PREFIX.length()));
+  }
+
+  /** Returns the worker that has the socket of a statement which waits for a lock. */
+  private Optional<LocalNode> findBlockedWorker() throws SQLException, IOException {
+    String portSuffix;
+    try (Connection connection = postgres.openConnection();
+        Statement statement = connection.createStatement()) {
+      ResultSet rows =
+          statement.executeQuery(
+              "SELECT client_port FROM pg_stat_activity WHERE wait_event_type = 'Lock'");
+      if (!rows.next()) {
+        return Optional.empty();
+      }
+      portSuffix = ":%04X".formatted(rows.getInt(1));
+    }
+    String serverSuffix = ":%04X".formatted(URI.create(postgres.getUrl().substring(5)).getPort());
+    Set<Path> sockets = new HashSet<>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+        List<String> fields = Splitter.on(' ').omitEmptyStrings().splitToList(line);
+        if (fields.get(1).endsWith(portSuffix) && fields.get(2).endsWith(serverSuffix)) {
+          sockets.add(Path.of("socket:[" + fields.get(9) + "]"));
+        }
+      }
+    }
+    for (LocalNode worker : cluster.getCluster().getNodes(Role.WORKER)) {
+      long processId = worker.findProcess().orElseThrow().pid();
+      try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + processId + "/fd"))) {
+        if (descriptors.anyMatch(descriptor -> isLinkedTo(descriptor, sockets))) {
+          return Optional.of(worker);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isLinkedTo(Path descriptor, Set<Path> targets) {
+    try {
+      return targets.contains(Files.readSymbolicLink(descriptor));
+    } catch (IOException _) {
+      // The worker has closed it since the listing.
+      return false;
+    }
   }
 
   /** Locks the table's catalog entry against updates, until the result is closed. */
