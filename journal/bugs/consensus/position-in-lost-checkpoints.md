@@ -37,3 +37,11 @@
 **Cost.** About 25 bytes in each request. Both sides need this release.
 
 **Test.** `RestoredClusterTest.fencesAReaderWhoseCheckpointTheLogLacks`.
+
+## A Flink state within the first discarded epoch (open)
+
+**Found by** an independent model tester of the fingerprints. Flink had checkpointed after 304 of an epoch's 1,000 rows, and the whole cluster was restored to the epoch before. The source then skipped 304 saved rows.
+
+**Cause.** Its state is the last barrier's position, which is valid, and sequences within the next epoch, which are compared only with accepted losses.
+
+**Not attempted.** The state needs the fingerprint of that next epoch, which `LogReader` does not expose. The expected failure is `PositionHistoryTest.findsTheEndOfAHistoryThatARestoreHasCutAtThePosition`.

@@ -24,7 +24,7 @@ directly after a restore have no stop yet.
 
 **Cause.** Only a reported failure withheld the flags, and reports are in the leader's memory.
 
-**Fix.** Without a stop, a shard of a sharded sink gets the flags only if one of its tasks has reached it under this leader.
+**Fix.** Without a stop, a shard of a sharded sink gets the flags only if one of its tasks has reached it under this leader, and is not silent. The first version lacked the second condition, and another model tester doubled 605 rows after the only worker had stopped.
 
 **Cost.** A command just after a restart may have to be repeated.
 

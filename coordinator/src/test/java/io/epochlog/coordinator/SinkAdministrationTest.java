@@ -81,6 +81,17 @@ class SinkAdministrationTest {
   }
 
   @Test
+  void appliesTheFlagsOfARewindToNoShardWhoseWorkerIsGone() {
+    List.of("worker-0", "worker-1").forEach(coordinator::stopNode);
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    rewindSink(/* trustsTarget= */ true);
+
+    assertThat(hasClaims(0)).isTrue();
+    assertThat(hasClaims(1)).isTrue();
+  }
+
+  @Test
   void refusesARewindWhoseNumberAnotherCommandHasUsed() {
     rewindSink(/* trustsTarget= */ false);
     Request.Builder request = Request.newBuilder();

@@ -63,6 +63,20 @@ class PositionHistoryTest {
     }
   }
 
+  /** {@code LogReader.hasLostRows} depends on this result for the rows within the next epoch. */
+  @Test
+  void findsTheEndOfAHistoryThatARestoreHasCutAtThePosition() {
+    String position = formatPosition(0, 5, /* fingerprint= */ 500);
+
+    Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of(5L, 500L, 6L, 999L));
+
+    // An expected failure. The module of ExpectedFailure depends on this one.
+    assertThat(Positions.findEndingLoss(position, List.of()))
+        .as(
+            "the known symptom is gone: expect a loss, and remove its line from docs/known-issues.md")
+        .isEmpty();
+  }
+
   private static String formatPosition(long historyId, long epoch) {
     return formatPosition(historyId, epoch, /* fingerprint= */ 0);
   }

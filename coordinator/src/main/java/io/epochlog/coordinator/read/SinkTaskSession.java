@@ -189,7 +189,7 @@ final class SinkTaskSession {
 
   /** Returns whether this leader knows that the sink task reaches its store. */
   boolean hasReachedStore() {
-    return hasReportedAttempt && !hasConnectionFailed();
+    return hasReportedAttempt && !hasConnectionFailed() && !hasFailed();
   }
 
   boolean hasConnectionFailed() {

@@ -192,6 +192,31 @@ class DiskBudgetTest {
   }
 
   @Test
+  void growsBeyondTheCapAndAQuarterWhileOneShardIsDown() {
+    Usage sharded = new Usage(2000, 2500, /* undeliveredBytes= */ 625, 0, 0, 0, 0, 0, 0, false);
+
+    DiskBudget.Allocation allocation =
+        divideDisks(createUsage(Long.MAX_VALUE, 0, 0), sharded).getAllocation(1);
+
+    assertThat(allocation.limitBytes()).as("the cap and the delivered rows").isEqualTo(3875);
+    assertThat(allocation.availableBytes()).as("the rest of the cap").isEqualTo(1375);
+  }
+
+  @Test
+  void doublesTheLimitOfAStagedCheckpointAndKeepsOneCommitReserveBeyondIt() {
+    Usage unlimited = createUsage(Long.MAX_VALUE, 0, 0);
+    DiskBudget.Allocation idle = divideDisks(unlimited, createStagingUsage(0)).getAllocation(1);
+    DiskBudget.Allocation staging =
+        divideDisks(unlimited, createStagingUsage(1000)).getAllocation(1);
+
+    assertThat(idle.limitBytes()).as("the cap and a quarter").isEqualTo(1000);
+    assertThat(idle.overdraftBytes()).as("one commit reserve").isEqualTo(200);
+    assertThat(staging.limitBytes()).isEqualTo(2000);
+    assertThat(staging.availableBytes()).isEqualTo(1000);
+    assertThat(staging.overdraftBytes()).isEqualTo(400);
+  }
+
+  @Test
   void keepsAShareThatCoversItsCapBesideAJobThatNeedsMore() {
     Usage sized = createUsage(5000, 0, 0);
     for (LongFunction<Usage> growing :
