@@ -10,7 +10,9 @@
 
 **Open.** No commit happens if the job ends between two restarts, or if no coordinator answers for 60 s. With a checkpoint directory, the successor then finds the same requests in the log and the same empty directory as after a checkpoint that never completed. To commit would deliver rows that were never saved, and to refuse would stop the successor of most failed jobs. Without a directory the successor is refused, which is right for a checkpoint that may have completed. The expected failure is `CancellationIT.commitsACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns`.
 
-**No bug.** The same tester counted 3 to 36 duplicates for each job whose successors had no state. From reading: a checkpoint may lie within a source's epoch, and the source commits only whole epochs. `sink.start-without-state` is for new input, and the manual now names the repetition.
+With `web.checkpoints.history: 0` the job manager records no completion or abort, so the same holds at every cancellation. An independent model tester of the fix found that by the refusal. Giving the checkpoint up unseen would bring the loss back. The expected failure is `PredecessorRestoreIT.jobWithoutACheckpointHistoryStartsAgainAfterItsCancellation`.
+
+**No bug.** The same tester counted 3 to 36 duplicates for each job whose successors had no state. With a checkpoint directory, 0.4.0 had 2 to 33. After the fix, four jobs had 4 to 1,843, and missed no row. From reading: a checkpoint may lie within a source's epoch, and the source commits only whole epochs. `sink.start-without-state` is for new input, and the manual now names the repetition.
 
 **Cost.** Two requests to the job manager and up to three to the coordinator when such a job ends. While no coordinator answers, they delay a cancellation by up to 60 s. That now includes jobs with a checkpoint directory.
 

@@ -45,7 +45,13 @@ record JobTermination(long lastCompletedId, boolean isFinal) {
         CheckpointStatsSnapshot statistics =
             (CheckpointStatsSnapshot) callJobManager(task, "requestCheckpointStats");
         JobTermination termination = readHistory(statistics.getHistory(), lastBarrierId);
-        if (termination.isFinal() || requestCount == MAX_STATISTICS_REQUEST_COUNT) {
+        if (termination.isFinal()) {
+          return Optional.of(termination);
+        }
+        if (requestCount == MAX_STATISTICS_REQUEST_COUNT) {
+          LOG.warn(
+              "The job manager does not report whether checkpoint {} has completed; web.checkpoints.history must not be 0",
+              lastBarrierId);
           return Optional.of(termination);
         }
       }

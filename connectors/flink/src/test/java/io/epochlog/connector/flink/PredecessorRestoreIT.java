@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.rpc.proto.CheckpointLocation;
+import io.epochlog.testing.ExpectedFailure;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,6 +119,16 @@ class PredecessorRestoreIT extends CountingJobFixture {
     startJob(100, 100_000, createSink()).getJobExecutionResult().get();
 
     fixture.assertExactOutput(jobName, 100);
+  }
+
+  /** Without a history, the job manager reports no checkpoint as completed or aborted. */
+  @Test
+  void jobWithoutACheckpointHistoryStartsAgainAfterItsCancellation() throws Exception {
+    configuration.setString("web.checkpoints.history", "0");
+    endTasksDuringFirstCheckpoint(PredecessorRestoreIT::cancelJob);
+
+    ExpectedFailure.assertFailsWith(
+        REFUSAL, () -> startJob(100, 100_000, createSink()).getJobExecutionResult().get());
   }
 
   /** Only the job manager's memory could hold that checkpoint, so its restart may need it. */

@@ -318,7 +318,7 @@ class SqlRetractionIT {
     inputMode = ChangelogMode.upsert();
     changes = List.of("+I[1, 10, 0]", "+I[2, 20, 0]", "+U[1, 15, 0]", "-D[2, null, null]");
     stopAtIndex(startJobOfRelease04(2), 2);
-    if (EnvironmentInformation.getVersion().startsWith("1.")) {
+    if (EnvironmentInformation.getVersion().matches("(1|2\\.0)\\..*")) {
       inputMode = ChangelogMode.all();
       runToEnd(COLUMNS, "", COPY);
     } else {
