@@ -7,6 +7,7 @@ import io.epochlog.testing.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -37,10 +38,13 @@ class CombiningIT extends WarehouseFixture {
         CREATE TRIGGER on_write BEFORE INSERT OR UPDATE ON events
           FOR EACH ROW EXECUTE FUNCTION count_write()
         """);
-    submitIncrements(url, "", -1);
+    // The source waits at the unknown field, so rows follow the new column however late it comes.
+    writeIncrements(index -> index > ROW_COUNT / 2 ? index + ", \"fee\": null" : "" + index);
+    submitSink(url, "");
     waitForCommit();
     cluster.runCommand("sink", "pause", "events", "warehouse");
-    cluster.waitForJob("half of the rows", job -> job.getSavedRows() > ROW_COUNT / 2);
+    cluster.waitForJob(
+        "half of the rows", job -> job.getInputRejected() && job.getSavedRows() > ROW_COUNT / 2);
     String countSql = "SELECT coalesce(sum(write_count), 0) FROM events";
     int earlierWriteCount = Integer.parseInt(executeSql(url, countSql).getFirst());
     cluster.runCommand("job", "add-column", "events", "fee", "int64");
@@ -95,15 +99,23 @@ class CombiningIT extends WarehouseFixture {
    */
   private void submitIncrements(String targetUrl, String sinkOptions, int invalidIndex)
       throws IOException {
+    writeIncrements(index -> "" + (index == invalidIndex ? Integer.MIN_VALUE : index));
+    submitSink(targetUrl, sinkOptions);
+  }
+
+  /** {@code formatAmount} gives a row's amount and any further fields. */
+  private void writeIncrements(IntFunction<String> formatAmount) throws IOException {
     writeFile(
         "input.jsonl",
         IntStream.range(0, ROW_COUNT)
             .mapToObj(
                 index ->
-                    "{\"id\": %d, \"amount\": %d}\n"
-                        .formatted(
-                            index % KEY_COUNT, index == invalidIndex ? Integer.MIN_VALUE : index))
+                    "{\"id\": %d, \"amount\": %s}\n"
+                        .formatted(index % KEY_COUNT, formatAmount.apply(index)))
             .collect(joining()));
+  }
+
+  private void submitSink(String targetUrl, String sinkOptions) throws IOException {
     submitJob(
         JOB
             + "sinks: ["
