@@ -10,9 +10,9 @@ A model that read the raise found two more cases, and tests on a broker confirme
 
 **Fix.** Every job raises inserts, updates and later snapshot rows. A key leaves a partition only by a delete, so only an overlapping delete is ambiguous, and it stops its partition until `debezium.overlapping_deletes` is set. A partition increase gives all partitions a minimum above every saved snapshot version.
 
-**Unread snapshot events.** An independent model tester then showed 187 of 400 rows stale after an increase with an unread snapshot, and about 97 with a partly read one, whose remaining rows got the minimum too and tied with the changes. The update now reads the unread records for their snapshot versions, and in each partition the minimum begins after the last such event. Applying it to all changes was rejected, because those from before the snapshot would tie as well. Test: `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadSnapshotRow`, which failed before.
+**Open: unread snapshot events.** An independent model tester showed 187 of 400 rows stale after an increase with an unread snapshot, and about 97 with a partly read one, whose remaining rows get the minimum too and tie with the changes. Expected failure: `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadSnapshotRow`.
 
-**Open.** A change can still tie or lose if it moves its key to an old partition, and precedes a later chunk of an incremental snapshot there. The same two partitions result if the change precedes the increase and the chunk of its key follows it, and then the chunk must win. Expected failure: `ordersAMovedKeyAfterAnEarlierChunkOfAnUnreadSnapshot`.
+**A failed fix.** cbc36c44 made the update read the unread records for their snapshot versions, and began the minimum after each partition's last such event. That script then passed. But another tester took a one-row snapshot after the increase: the partition without it raised its older updates, and 38 of 120 rows ended stale. A raise is right only for a change that follows the snapshot, and nothing in a partition without a snapshot event shows that. It was reverted, and `raisesNoChangeAboveALaterSnapshot` keeps that case.
 
 **Rejected.** No integers lie between the snapshot's position and the next change. The lowest version for a first snapshot would make an existing versioned table ignore a reload. Giving inserts one more than deletes fails for a key that moves twice.
 

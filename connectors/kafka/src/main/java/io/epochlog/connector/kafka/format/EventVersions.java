@@ -64,7 +64,6 @@ final class EventVersions {
    */
   void handleRows(SourceRecord record, String operation, RowBatch output, int firstRow) {
     SnapshotVersions snapshot = record.getFieldHistory().getSnapshotVersions();
-    snapshot.beginEvent(record.getOffset());
     for (VersionColumn column : columns) {
       ColumnVector values = output.getColumn(column.index());
       if (column.isLsn() && operation.equals("r") && values.isNull(firstRow)) {
@@ -130,11 +129,6 @@ final class EventVersions {
     return allowsOtherKey
         && operation.equals("d")
         && record.getHeaders().stream().anyMatch(header -> header.key().equals(NEW_KEY_HEADER));
-  }
-
-  static boolean hasVersionColumn(Schema schema, RecordFormat format) {
-    return Arrays.stream(format.getMapping().findColumns(schema, RecordFormat.EVENT_ROOT))
-        .anyMatch(index -> isVersion(schema, format, schema.getColumn(index)));
   }
 
   private static boolean isVersion(Schema schema, RecordFormat format, Column column) {

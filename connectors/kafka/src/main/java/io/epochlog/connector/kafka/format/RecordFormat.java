@@ -131,11 +131,6 @@ public final class RecordFormat {
     return findKeyColumns(schema, root).length > 0;
   }
 
-  /** Returns whether a column has a position or time of Debezium that the source may raise. */
-  public boolean hasEventVersion(Schema schema) {
-    return EventVersions.hasVersionColumn(schema, this);
-  }
-
   /** Returns whether the records of one partition and record key all have the same schema key. */
   public boolean takesKeyFromRecordKey(Schema schema) {
     return Stream.of(KEY_ROOT, "$topic", "$partition")

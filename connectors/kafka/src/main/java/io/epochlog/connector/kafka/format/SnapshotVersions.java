@@ -16,8 +16,6 @@ public final class SnapshotVersions {
   private boolean hasLowerSavedVersion;
   private long columnsPosition;
   private boolean adjustsVersions;
-  private Map<Integer, Long> minVersions = Map.of();
-  private long minVersionOffset;
   private boolean mayShareKeys;
   private boolean hasMovedKeys;
   private final RecentDeletes deletes = new RecentDeletes();
@@ -83,23 +81,6 @@ public final class SnapshotVersions {
   }
 
   /**
-   * Makes the events from {@code firstOffset} on get at least {@code versions}, which are by column
-   * index.
-   */
-  public void setMinVersions(Map<Integer, Long> versions, long firstOffset) {
-    minVersions = versions;
-    minVersionOffset = firstOffset;
-  }
-
-  /** Precedes the other calls for the event at {@code offset}. */
-  void beginEvent(long offset) {
-    if (offset >= minVersionOffset && !minVersions.isEmpty()) {
-      minVersions.forEach(this::addSnapshotVersion);
-      minVersions = Map.of();
-    }
-  }
-
-  /**
    * Returns the log position of the last event that has added to {@link
    * FieldHistory#getSnapshotColumns}, or 0.
    */
@@ -111,7 +92,8 @@ public final class SnapshotVersions {
     columnsPosition = position;
   }
 
-  private void addSnapshotVersion(int column, long version) {
+  /** Makes later changes get at least {@code version} in {@code column}. */
+  public void addSnapshotVersion(int column, long version) {
     versionsByColumn.merge(column, version, Math::max);
   }
 

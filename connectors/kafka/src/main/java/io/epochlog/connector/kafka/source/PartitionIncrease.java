@@ -12,7 +12,6 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
-import io.epochlog.connector.kafka.source.keyorder.UnreadSnapshots;
 import io.epochlog.core.feature.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,17 +56,12 @@ final class PartitionIncrease {
     PlacementSample unread =
         new PlacementSample(
             options, current.schema(), PlacementClaim.intersectRules(stored, current.splits()));
-    List<Long> savedOffsets =
+    unread.addUnreadRecords(
         Lists.transform(
             options.state().getPositions(current.splits(), partitionCount),
-            PartitionPosition::offset);
-    unread.addUnreadRecords(savedOffsets);
+            PartitionPosition::offset));
     storeLargeColumns(unread.getLargeColumns());
-    storeMinVersions(
-        current.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY)
-                && options.format().hasEventVersion(current.schema())
-            ? UnreadSnapshots.scanTopic(options, current.schema(), savedOffsets)
-            : UnreadSnapshots.NONE);
+    storeMinVersions();
     boolean hasStopped = !hasReadNewPartition();
     boolean mayHideMove = mayHideMove();
     boolean keepsSourceCheck =
@@ -197,7 +191,7 @@ final class PartitionIncrease {
         .anyMatch(split -> new PartitionHistory(split.offset()).isBehind());
   }
 
-  private void storeMinVersions(UnreadSnapshots unread) {
+  private void storeMinVersions() {
     Map<Integer, Long> versionsByColumn = new TreeMap<>(stored.state().minVersions());
     for (Split split : current.splits()) {
       new PartitionHistory(split.offset())
@@ -206,19 +200,11 @@ final class PartitionIncrease {
           .getVersions()
           .forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
     }
-    unread
-        .versionsByColumn()
-        .forEach((column, version) -> versionsByColumn.merge(column, version, Math::max));
-    // Every event of a new partition follows the increase.
-    List<Long> offsets = unread.endOffsets().stream().limit(stored.getPartitionCount()).toList();
     List<Number> numbers = new ArrayList<>();
     versionsByColumn.forEach(
         (column, version) ->
             Collections.addAll(numbers, column, LongMath.saturatedAdd(version, 1)));
-    updated =
-        updated
-            .withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers))
-            .withOption(TopicState.MIN_VERSION_OFFSETS, TopicState.formatNumbers(offsets));
+    updated = updated.withOption(TopicState.MIN_VERSIONS, TopicState.formatNumbers(numbers));
   }
 
   private void storeLargeColumns(BitSet columns) {

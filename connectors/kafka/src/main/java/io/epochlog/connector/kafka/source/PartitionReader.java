@@ -115,9 +115,7 @@ final class PartitionReader {
     history.getFields().setLaterEvents(laterEvents);
     SnapshotVersions versions = history.getFields().getSnapshotVersions();
     versions.setHasMovedKeys(!options.hasSubmittedPartitions());
-    versions.setMinVersions(
-        options.state().minVersions(),
-        TopicState.getOrZero(options.state().minVersionOffsets(), partition));
+    options.state().minVersions().forEach(versions::addSnapshotVersion);
     versions.configureAdjustment(
         guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
         (options.format().allowsOtherKey() && options.getPartitionCount() > 1)

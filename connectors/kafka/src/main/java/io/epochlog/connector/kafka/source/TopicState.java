@@ -28,10 +28,8 @@ import java.util.stream.Stream;
  *     earlier has not finished; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
- * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} or
- *     unread snapshot event had at the last partition increase, so that a moved key follows its
- *     raised versions
- * @param minVersionOffsets where those begin to apply: after the snapshot events that were unread
+ * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} had at
+ *     the last partition increase, so that a moved key follows its raised versions
  * @param uncomparedEndOffsets the offsets at the last update that ended the source's check of key
  *     order or added an order barrier, or empty. Sinks may not compare later rows with earlier
  *     ones.
@@ -50,7 +48,6 @@ public record TopicState(
     List<Long> stageEndOffsets,
     List<Long> largeColumns,
     Map<Integer, Long> minVersions,
-    List<Long> minVersionOffsets,
     List<Long> uncomparedEndOffsets,
     List<Long> orderedOffsets,
     int placementGeneration,
@@ -65,7 +62,6 @@ public record TopicState(
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
   static final String LARGE_COLUMNS = "stage.large_columns";
   static final String MIN_VERSIONS = "stage.min_versions";
-  static final String MIN_VERSION_OFFSETS = "stage.min_version_offsets";
   static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
   static final String ORDERED_OFFSETS = "stage.ordered_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
@@ -82,7 +78,6 @@ public record TopicState(
                   HISTORY_END_OFFSETS,
                   LARGE_COLUMNS,
                   MIN_VERSIONS,
-                  MIN_VERSION_OFFSETS,
                   UNCOMPARED_END_OFFSETS,
                   ORDERED_OFFSETS,
                   PLACEMENT_GENERATION,
@@ -104,7 +99,6 @@ public record TopicState(
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
         parseMinVersions(options),
-        parseResolvedNumbers(options, MIN_VERSION_OFFSETS),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
         parseResolvedNumbers(options, ORDERED_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),

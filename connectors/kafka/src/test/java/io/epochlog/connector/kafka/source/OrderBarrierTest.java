@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Where a submission or an update puts an order barrier, and where it must not. */
 @Tag("server")
@@ -421,46 +420,42 @@ class OrderBarrierTest {
 
   /** The update of key 1 overlaps the snapshot, and follows the increase. */
   @ParameterizedTest
-  @CsvSource({"0, 1", "0, 2", "2, 1", "2, 2"})
-  void ordersAMovedKeyAfterItsUnreadSnapshotRow(int savedRowCount, int newPartition)
+  @CsvSource({"0, 40 after 50", "1, 51 after 51"})
+  void ordersAMovedKeyAfterItsUnreadSnapshotRow(int savedRowCount, String symptom)
       throws Exception {
     setup.setOption("key_order_check", "sink");
     try (SourceJob job = submitVersionedJob()) {
-      topic.sendValues(
-          0, List.of(formatEvent("c", 1, 30), formatEvent("r", 9, 50), formatEvent("r", 1, 50)));
-      topic.sendValues(1, List.of(formatEvent("r", 8, 50)));
-      List<Long> versions = new ArrayList<>(job.resumeSplit(0).pollRows(savedRowCount).getLongs(1));
+      topic.sendValues(0, List.of(formatEvent("r", 9, 50), formatEvent("r", 1, 50)));
+      job.resumeSplit(0).pollRows(savedRowCount);
       job.close();
       topic.addPartitions(3);
-      topic.sendValues(newPartition, List.of(formatEvent("u", 1, 40)));
-
+      topic.sendValues(2, List.of(formatEvent("u", 1, 40)));
       job.updateJob(setup.setOption("partitions", "3"));
 
-      versions.addAll(job.resumeSplit(0).pollRows(3 - savedRowCount).getLongs(1));
-      assertThat(versions).containsExactly(30L, 50L, 50L);
-      assertThat(job.resumeSplit(newPartition).pollRows(3 - newPartition).getLongs(1))
-          .endsWith(51L);
+      long snapshotVersion = job.resumeSplit(0).pollRows(2 - savedRowCount).getLongs(1).getLast();
+      long updateVersion = job.resumeSplit(2).pollRows(1).getLongs(1).getFirst();
+
+      ExpectedFailure.assertFailsWith(
+          symptom,
+          () ->
+              assertThat(updateVersion)
+                  .as("%d after %d", updateVersion, snapshotVersion)
+                  .isGreaterThan(snapshotVersion));
     }
   }
 
-  /** Key 1 moves between two chunks of an incremental snapshot, which the update overlaps. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void ordersAMovedKeyAfterAnEarlierChunkOfAnUnreadSnapshot(int newPartition) throws Exception {
+  /** Key 1 moves to partition 0, which later gets a snapshot of another key. */
+  @Test
+  void raisesNoChangeAboveALaterSnapshot() throws Exception {
     setup.setOption("key_order_check", "sink");
     try (SourceJob job = submitVersionedJob()) {
-      topic.sendValues(0, List.of(formatEvent("r", 1, 50)));
+      topic.sendValues(1, List.of(formatEvent("u", 1, 30)));
       topic.addPartitions(3);
-      topic.sendValues(newPartition, List.of(formatEvent("u", 1, 40), formatEvent("r", 8, 60)));
+      topic.sendValues(0, List.of(formatEvent("u", 1, 40), formatEvent("r", 9, 50)));
       job.updateJob(setup.setOption("partitions", "3"));
 
-      long version = job.resumeSplit(newPartition).pollRows(1).getLongs(1).getFirst();
-
-      if (newPartition == 2) {
-        assertThat(version).isGreaterThan(50);
-      } else {
-        ExpectedFailure.assertFailsWith("40L", () -> assertThat(version).isGreaterThan(50));
-      }
+      assertThat(job.resumeSplit(1).pollRows(1).getLongs(1)).containsExactly(30L);
+      assertThat(job.resumeSplit(0).pollRows(1).getLongs(1)).containsExactly(40L);
     }
   }
 

@@ -96,9 +96,6 @@ final class RowScanner {
     while (true) {
       // A scan starts at any offset, so no record is checked against earlier ones.
       FieldHistory history = new FieldHistory();
-      history
-          .getSnapshotVersions()
-          .configureAdjustment(/* hasVersionedSink= */ true, /* mayShareKeys= */ true);
       converter.setFieldHistory(partition, history);
       rows.clear();
       try {
