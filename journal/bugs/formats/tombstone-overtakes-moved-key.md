@@ -8,4 +8,6 @@
 
 **What remains.** A tombstone is still saved if a reader starts at it, if compaction has removed its event, or if keys can be in several partitions. It stops the sink as documented, and so does one from before the increase.
 
+**Cost.** By reading, such a job depends on the bounded list of recent deletes for a waiting insert, where its tombstone had no limit.
+
 **Test.** `EventVersionsTest.omitsTheTombstoneOfADeleteEventAfterAPartitionIncrease`.
