@@ -16,7 +16,7 @@
 | An upsert of only nulls emptied a hash and left its entry, so the next sum stopped. | A script that removes a listed field updates the entry. |
 | A job that was dropped, had its hashes deleted and was loaded again stopped, if another job shared the prefix. | A claim with a new replay permit marks the ended sinks that nothing continues. Their missing fields are no loss, and the counts of such a key start again. |
 
-A further independent model tester broke that fix twice. It also reset the counts of a null sum, which has no hash whether or not someone has deleted the job's hashes, so a job that only continued another's got 0 for null. Those counts now stay, and the manual's reload deletes them. And it kept the counts of a deleted key from before level 0.5; a count of values without a hash now shows that deletion. Conversely, counts that show only nulls excuse a listed field's absence, because another cluster's sink of 0.4.0 leaves the entry.
+A further independent model tester broke that fix twice. It also reset the counts of a null sum, which has no hash whether or not someone has deleted the job's hashes, so a job that only continued another's got 0 for null. Those counts now stay, and the manual's reload deletes them (expected failure: `SumCountsTest.countsTheReloadedRowsOfANullSumOnce`). And it kept the counts of a deleted key from before level 0.5; a count of values without a hash now shows that deletion. Conversely, counts that show only nulls excuse a listed field's absence, because another cluster's sink of 0.4.0 leaves the entry.
 
 That tester also followed the error's advice, and got 0 for a sum of only nulls, because the key's internal counts remained. The error now names their hash too, and says to remove the list of missing keys (`SumCountsTest.namesTheCountsOfADeletedHashInItsAdvice`).
 

@@ -12,6 +12,7 @@ import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.util.List;
@@ -163,6 +164,30 @@ class SumCountsTest extends ValkeyFixture {
     }
 
     assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "shared", 5, 1, 1)::commitRows);
+  }
+
+  /** A null sum has no hash, so nothing shows whether its job's hashes were deleted. */
+  @Test
+  void countsTheReloadedRowsOfANullSumOnce() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    claimVnodes(dropped.createDriver(0)).addRow(0, "null", null, 1, 0).commitRows();
+    claimVnodes(catalog.submitJob(schema, "b").addSink(createSums(schema)).createDriver(0))
+        .addRow(0, "other", 1, 1, 1)
+        .commitRows();
+    dropped.dropJob();
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    job.allowReplay();
+
+    claimVnodes(job.createDriver(0))
+        .addRow(0, "null", null, 1, 0)
+        .addChange(Operation.DELETE, 0, "null", null, 1, 0)
+        .commitRows();
+
+    String sum = openClient().hget("card:null", "total");
+    ExpectedFailure.assertFailsWith(
+        "the sum of no rows is null",
+        () -> assertThat(sum).withFailMessage("the sum of no rows is %s", sum).isEqualTo("0"));
   }
 
   @Test
