@@ -14,7 +14,6 @@ import io.epochlog.jobs.jobfile.StoredJob;
 import io.epochlog.rpc.CommandSender.RetentionWait;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.RpcException;
-import io.epochlog.rpc.SumCountPlans;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.JobStatus;
@@ -54,14 +53,8 @@ record SinkChanger(
         admin,
         wait,
         areRowsMoved,
-        (job, parsed) -> {
-          ShardLayout layout = new ShardLayout(connectors, job, parsed.getSpec());
-          NewSink sink =
-              job.findSink(start.getOtherSinkName())
-                  .filter(layout::hasSameTables)
-                  .map(other -> SumCountPlans.continueCounts(other, parsed.getSpec()))
-                  .map(spec -> parsed.toBuilder().setSpec(spec).build())
-                  .orElse(parsed);
+        (job, sink) -> {
+          ShardLayout layout = new ShardLayout(connectors, job, sink.getSpec());
           // This comes first, so that nobody is told to move rows that it then refuses.
           if (!allowsReplay) {
             layout.checkStoredVnodes(

@@ -131,8 +131,7 @@ public final class QueryPlans {
    * differs.
    */
   public static Optional<SinkSpec> continueQuery(JobSpec job, SinkSpec current, SinkSpec next) {
-    if (!haveSameQuery(
-        job, current.getConnector(), SumCountPlans.continueCounts(current, next).getConnector())) {
+    if (!haveSameQuery(job, current.getConnector(), next.getConnector())) {
       return Optional.empty();
     }
     SinkSpec.Builder continued = next.toBuilder();

@@ -8,7 +8,6 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.rpc.SumCountPlans;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.io.IOException;
@@ -204,32 +203,6 @@ class QueryPlannerTest {
     assertThat(QueryPlanner.planQuery(sql, SCHEMA, true).getColumnsList())
         .extracting(QueryColumn::getName)
         .containsExactly("card", "count", "sum", "credit", "_row_count", "_count_credit");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          sum(amount) s | sum(amount) s, count(*) r, count(amount) n | _row_count | _count_s
-          count(*) r, count(amount) n, sum(amount) s | sum(amount) s | r | n
-          sum(amount) s, count(*) r | sum(amount) s, count(*) r | r | _count_s
-          sum(amount) s, count(amount) n | sum(amount) s, max(amount) n | _row_count | _count_s
-          sum(amount) other, count(*) r | sum(amount) s | _row_count | _count_s
-          """)
-  void keepsTheCountsOfASumInTheColumnsOfTheFormerQuery(
-      String formerColumns, String nextColumns, String rowCountName, String valueCountName) {
-    String sql = "SELECT card, %s FROM log GROUP BY 1";
-    QueryPlan former = QueryPlanner.planQuery(sql.formatted(formerColumns), SCHEMA, true);
-    QueryPlan next = QueryPlanner.planQuery(sql.formatted(nextColumns), SCHEMA, true);
-
-    QueryPlan plan = SumCountPlans.continueCounts(former, next);
-
-    QueryColumn.SumCounts counts = plan.getColumns(1).getSumCounts();
-    assertThat(plan.getColumns(counts.getRowCountIndex()).getName()).isEqualTo(rowCountName);
-    assertThat(plan.getColumns(counts.getValueCountIndex()).getName()).isEqualTo(valueCountName);
-    assertThat(SumCountPlans.continueCounts(plan, next)).as("a later update").isEqualTo(plan);
-    assertThat(SumCountPlans.continueCounts(former, former)).isEqualTo(former);
   }
 
   @Test
