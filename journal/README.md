@@ -152,6 +152,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`--allow-replay` had no effect around the upgrade from 0.3.0](bugs/administration/permit-ignored-at-level-03.md)
 - [A refused `job update` had applied its other changes](bugs/administration/refused-update-applies.md)
 - [A replacement sink stopped at an accepted order](bugs/administration/replacement-forgets-accepted-order.md)
+- [`sink add --replace` was refused without the sink's password](bugs/administration/replacement-refused-without-password.md)
 - [The replay guard read a standby, missed a progress table, and passed on errors](bugs/administration/replay-guard-blind-spots.md)
 - [Three commands replayed rows into a moved table](bugs/administration/replay-guard-moved-table.md)
 - [The replay guard did not know jobs that were dropped under 0.1.0, renamed tables or other clusters](bugs/administration/replay-guard-unknown-writer.md)
@@ -201,13 +202,15 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Resent appends took the space of the minimum limits](bugs/blobs/resent-appends-take-the-reserve.md)
 - [A returned orphan blob spanned two failure domains](bugs/blobs/returned-blob-in-two-domains.md)
 - [A small loss of disk space in one zone stopped a job for 10 minutes](bugs/blobs/spread-wait-stalls-job.md)
-- [A stopped shard fills a job's disk share (open)](bugs/blobs/stopped-shard-fills-share.md)
+- [A stopped shard fills a job's disk share](bugs/blobs/stopped-shard-fills-share.md)
+- [A surviving writer could fill the blob of another writer](bugs/blobs/surviving-writer-shares-blob.md)
 - [An outside writer waits for ever for disk space](bugs/blobs/uncommitted-rows-fill-disks.md)
 - [A healthy worker was excluded when the blob nodes returned](bugs/blobs/worker-blamed-for-blob-outage.md)
 
 ## bugs/consensus
 
 - [After an accepted loss, an embedded writer at the cap hung without an error](bugs/consensus/accepted-loss-hangs-embedded-writer.md)
+- [A backup of the coordinators named a backlog that had been reclaimed](bugs/consensus/backup-names-reclaimed-backlog.md)
 - [A change of leader exceeded 3 s at scale](bugs/consensus/change-of-leader-at-scale.md)
 - [Closing the Raft log could deadlock](bugs/consensus/close-of-raft-log-deadlocks.md)
 - [A leader kill took up to 5 s beside a follower that had just restarted](bugs/consensus/cold-follower-delays-failover.md)
@@ -244,17 +247,22 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 ## bugs/embedded
 
+- [A Flink or embedded writer keeps a node's former address](bugs/embedded/application-caches-old-address.md)
 - [After one crash, a job could not write a checkpoint that fitted its share](bugs/embedded/crash-blocks-embedded-job.md)
 - [A checkpoint that was given up still committed](bugs/embedded/discarded-checkpoint-returns.md)
 - [One commit of many cuts stalled every coordinator](bugs/embedded/large-commit-stalls-coordinator.md)
 - [The log discarded a checkpoint whose store write completed late](bugs/embedded/late-store-loses-checkpoint.md)
 - [An overlapping instance destroyed the other's stored checkpoint](bugs/embedded/overlap-discards-stored-checkpoint.md)
+- [A rejected checkpoint blocked the commit of a stored one](bugs/embedded/rejected-candidate-blocks-restore.md)
 - [A restarting application took another job's disk share](bugs/embedded/restarts-take-other-share.md)
 - [An application with a store id replaced the checkpoint of one without](bugs/embedded/store-id-replaces-unnamed-checkpoint.md)
+- [A log of release 0.3.0 has no record of its key mapping (open)](bugs/embedded/unrecorded-key-mapping.md)
+- [A changed writer count added a needless order barrier](bugs/embedded/writer-count-adds-barrier.md)
 
 ## bugs/file
 
 - [CSV records that fit the columns and are no rows](bugs/file/ambiguous-csv-records.md)
+- [A UTF-8 byte order mark under another encoding gave wrong values](bugs/file/byte-order-mark-under-other-encoding.md)
 - [The scan for shared keys ended at a typo](bugs/file/corrected-file-hides-shared-key.md)
 - [A padded CSV file with a large first record was refused](bugs/file/csv-large-first-record.md)
 - [A CSV record with a surplus empty field was saved with shifted values](bugs/file/csv-surplus-field.md)
@@ -272,6 +280,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A stray quote cut the convention scan short, and 1.500 was saved as 1.50](bugs/file/incomplete-convention-scan.md)
 - [A second cluster loaded moved files again](bugs/file/moved-file-repeats-other-cluster.md)
 - [An update from another directory added unchecked files](bugs/file/moved-job-file-skips-key-check.md)
+- [A final Ctrl-Z or NUL padding joined the last text value](bugs/file/padding-joins-last-value.md)
 - [Defaults silently decided ambiguous dates, numbers and nulls](bugs/file/silent-file-defaults.md)
 - [After the upgrade, a file job refused every further file](bugs/file/upgraded-job-refuses-files.md)
 
@@ -281,11 +290,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A `PRIMARY KEY` that was added at a restore made a grouped sink count each key twice](bugs/flink/added-primary-key-doubles-sums.md)
 - [With watermark alignment, the source never read the rest of a finished job](bugs/flink/aligned-source-never-ends.md)
 - [A Flink batch job commits twice after a failover](bugs/flink/batch-failover-commits-twice.md)
+- [A cancellation lost the rows of a completed Flink checkpoint](bugs/flink/cancellation-loses-completed-checkpoint.md)
 - [A job without a checkpoint directory was refused after its cancellation](bugs/flink/cancelled-job-is-refused.md)
 - [An engine's checkpoint that exceeds its disk share stops the job](bugs/flink/checkpoint-exceeds-disk-share.md)
 - [Closed writers keep their direct memory](bugs/flink/closed-writers-keep-memory.md)
 - [A filter in the consumer's query left stale rows in a table in `upsert` mode](bugs/flink/consumer-filter-keeps-stale-rows.md)
 - [A lambda mapper wrote every record of a changelog as an insert](bugs/flink/default-operation-ignores-row-kind.md)
+- [The jar of 0.4.0 restored a later SQL savepoint without its rows](bugs/flink/earlier-jar-doubles-sums.md)
 - [After `job update` reopened a finished job, the Flink source read only some vnodes](bugs/flink/finished-subtask-skips-new-input.md)
 - [A restore within an update committed wrong rows after a field was renamed](bugs/flink/flink-changed-record-class.md)
 - [A job manager failover during `flink stop` doubled every row](bugs/flink/flink-failover-during-stop.md)
@@ -314,6 +325,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A refused embedded checkpoint passes at the next attempt](bugs/flink/refused-cut-passes-on-retry.md)
 - [A refused Flink job commits its savepoint first](bugs/flink/refused-job-commits-savepoint.md)
 - [After a restore with reordered columns, the SQL sink saved retractions with swapped values](bugs/flink/reordered-columns-wrong-retractions.md)
+- [A restored SQL job of 0.4.0 saved repeated deletes](bugs/flink/restored-plan-repeats-deletes.md)
 - [A `retract` table with a `PRIMARY KEY` never removed rows that a filter had removed](bugs/flink/retract-source-drops-removal.md)
 - [A second application discards a stored checkpoint](bugs/flink/second-job-discards-checkpoint.md)
 - [The SQL sink dropped the retractions of keys that an earlier run had written](bugs/flink/second-run-drops-deletes.md)
@@ -321,6 +333,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The keys of a sole embedded writer are not checked](bugs/flink/sole-writer-keys-unchecked.md)
 - [The Flink source stalled on a backlog with Flink's default memory](bugs/flink/source-exhausts-direct-memory.md)
 - [A Flink source without checkpoints waited forever at an order barrier](bugs/flink/source-without-checkpoints-waits-forever.md)
+- [A stored plan ignored the options that its refusal asked for](bugs/flink/stored-plan-ignores-options.md)
 - [A Top-N with its rank, keyed by the ranked entity, never retracted a displaced row](bugs/flink/top-n-keeps-displaced-rows.md)
 - [With a state TTL, the SQL sink dropped a Top-N's delete](bugs/flink/top-n-with-ttl-keeps-deleted-row.md)
 - [An upsert sink that is added within an update deletes the key](bugs/flink/upsert-sink-added-within-update.md)
@@ -347,15 +360,19 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A column named like the key made each delete invalid](bugs/formats/debezium-similar-column.md)
 - [Debezium's TOAST placeholder overwrote real values](bugs/formats/debezium-toast-placeholder.md)
 - [An Avro value within the nesting limit overflowed the stack](bugs/formats/deep-avro-overflows-stack.md)
+- [An incremental snapshot stopped every sink that is versioned by `lsn`](bugs/formats/incremental-snapshot-has-no-version.md)
 - [A JSON key that is data reached the status](bugs/formats/json-key-in-error.md)
 - [Valid Protobuf schemas were rejected or misread](bugs/formats/protobuf-schemas.md)
 - [Raised versions lost their order across partitions](bugs/formats/raised-versions-delete-live-rows.md)
 - [A schema id was read in the wrong registry context](bugs/formats/registry-context.md)
+- [Debezium's tombstone deleted the newer row of a moved key](bugs/formats/tombstone-overtakes-moved-key.md)
+- [An insert that waited for its key's delete was ignored](bugs/formats/waiting-insert-loses-to-delete.md)
 
 ## bugs/health
 
 - [A busy new leader excluded healthy workers](bugs/health/busy-leader-excludes-workers.md)
 - [A failing worker returned after one probe while a job caught up](bugs/health/catch-up-readmits-failing-worker.md)
+- [Faults of most nodes exceed the bound of 3 s (open)](bugs/health/common-faults-exceed-the-bound.md)
 - [A dead process's delayed heartbeat displaced its successor at a new leader](bugs/health/dead-process-displaces-worker.md)
 - [A failed baseline probe kept a new worker out](bugs/health/failed-baseline-blocks-new-worker.md)
 - [CPU contention that passed from worker to worker excluded each in turn](bugs/health/passing-contention-excludes-workers.md)
@@ -388,9 +405,11 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The takeover of Iceberg's metadata deletion overwrote the user's retention](bugs/iceberg/iceberg-takeover-race.md)
 - [Rows on their way to S3 were readable by every local user](bugs/iceberg/iceberg-upload-files-readable.md)
 - [A wide, partitioned Iceberg table could not be written](bugs/iceberg/iceberg-wide-partitioned-table.md)
+- [The sink created an empty table in place of a renamed one](bugs/iceberg/renamed-table-is-created-again.md)
 - [A replacement sink wrote to other columns than its predecessor](bugs/iceberg/replacement-forgets-rename.md)
 - [A rewind passed over a replaced sink's missing rows](bugs/iceberg/rewind-hides-predecessor-gap.md)
 - [A long stage timed out although it made progress](bugs/iceberg/stage-timeout-discards-files.md)
+- [A table bucket refused the sink's staged manifests](bugs/iceberg/table-bucket-refuses-staged-manifest.md)
 - [A lookup by a `uuid` column found no row](bugs/iceberg/uuid-filter-skips-rows.md)
 
 ## bugs/kafka
@@ -404,6 +423,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [An order barrier hid a move behind an unfetched record](bugs/kafka/barrier-hides-unfetched-record.md)
 - [Jobs at their cap blocked another job's large record](bugs/kafka/capped-jobs-block-large-record.md)
 - [The search for a marker waited for another transaction](bugs/kafka/committed-records-wait-after-restart.md)
+- [A crashed broker pauses all partitions of a job that needs key order](bugs/kafka/crashed-broker-pauses-all-partitions.md)
 - [Dead letters stalled after a broker's crash, and under a quota](bugs/kafka/dead-letters-stall.md)
 - [Dead letters throttled their partition](bugs/kafka/dead-letters-throttled-their-partition.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
@@ -436,6 +456,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The watch after a partitioner mismatch guessed where key order began](bugs/kafka/kafka-watch-start-by-timestamp.md)
 - [Moved rows and second file jobs put keys into two shards](bugs/kafka/key-in-two-shards.md)
 - [The lag measurement exhausted the heap](bugs/kafka/lag-meter-exhausts-heap.md)
+- [A missing dead-letter topic was reported as a missing source topic](bugs/kafka/missing-letter-topic-names-source.md)
 - [A change of mode skipped the comparison of an added topic](bugs/kafka/mode-change-skips-topic-comparison.md)
 - [Moved keys were not listed when the sinks took over the check](bugs/kafka/moved-keys-between-two-checks.md)
 - [The new command line left a 0.3.0 cluster without a check](bugs/kafka/new-command-line-skips-stages.md)
@@ -454,6 +475,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A lost commit marker let the next abort discard committed records](bugs/kafka/sink-commit-marker-lost.md)
 - [A Kafka sink never resumed after a long outage](bugs/kafka/sink-fencing-never-ends.md)
 - [A Kafka sink's status named no cause of a timeout](bugs/kafka/sink-hides-cause-of-timeout.md)
+- [No claim wrote the omitted marker of a removed or long paused Kafka sink](bugs/kafka/sink-marker-without-a-claim.md)
 - [An omitted marker stopped a Kafka sink for good](bugs/kafka/sink-omitted-marker-stops.md)
 - [A Kafka sink doubled records after its progress topic had lost its end](bugs/kafka/sink-progress-loses-records.md)
 - [An omitted marker in the progress topic made the Kafka sink retry forever](bugs/kafka/sink-progress-marker.md)
@@ -463,6 +485,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The Kafka sink did not notice lost records](bugs/kafka/sink-target-loses-records.md)
 - [A Kafka sink repeated one slow transaction forever](bugs/kafka/sink-transaction-timeout.md)
 - [The Kafka sink wrote tombstones for plain updates](bugs/kafka/sink-update-tombstones.md)
+- [A Kafka sink into its job's source topic repeated each record forever](bugs/kafka/sink-writes-its-source.md)
 - [Snappy batches of librdkafka exhausted the heap](bugs/kafka/snappy-batches-exhaust-heap.md)
 - [`start: TIME` saved earlier records](bugs/kafka/start-time-reads-earlier-records.md)
 - [A stated outcome applied to other transactions](bugs/kafka/statement-saves-aborted-records.md)
@@ -476,6 +499,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [With many splits, one killed worker stopped all jobs](bugs/log/assignment-storm.md)
 - [An `append` sink passed only two order barriers a second](bugs/log/barriers-slow-append-sink.md)
 - [`append` sinks ignored a `commit_interval` above 10 s](bugs/log/commit-interval-capped.md)
+- [A sink with `commit_interval` stayed behind under `rows_per_second`](bugs/log/commit-interval-starves-limited-sink.md)
 - [What a plug-in can still do to its worker](bugs/log/connector-isolation-limits.md)
 - [A source that announced input falsely was polled without limit](bugs/log/false-input-announcements.md)
 - [After a TRUNCATE, a job with fewer vnodes than its predecessor dropped reloaded rows](bugs/log/fewer-vnodes-hides-reloaded-rows.md)
@@ -513,7 +537,9 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A Valkey sum restarts at 0 after another client deletes its hash (open)](bugs/queries/deleted-valkey-hash.md)
 - [An upsert stopped at rows that its filter excluded](bugs/queries/filtered-key-stops-upsert.md)
 - [A filtered row with a null version deleted its key](bugs/queries/filtered-null-version.md)
+- [`last` keeps the value of a retracted row (open)](bugs/queries/last-keeps-retracted-value.md)
 - [A lone `UPDATE_AFTER` counts twice in a grouped sink (open)](bugs/queries/lone-update-after.md)
+- [A replacement confuses a sum of zero with null in a SQL table (open)](bugs/queries/replacement-restarts-counts.md)
 
 ## bugs/retention
 
@@ -585,6 +611,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [After a restore to before an order barrier, an `increment` sink wrote on](bugs/sql/increment-overtakes-restored-rows.md)
 - [An `increment` sink kept the text of an earlier epoch](bugs/sql/increment-text-ends-stale.md)
 - [`job wait` succeeded between two generations although a host was unreachable](bugs/sql/job-wait-between-generations.md)
+- [`json[]` rejected a duplicate key, and `increment` stopped at `int2vector`](bugs/sql/json-array-and-vector-types.md)
 - [Combining lost a key's last array before the JSON text `null`](bugs/sql/json-null-hides-last-array.md)
 - [Four ways past the check for a key in two partitions](bugs/sql/key-check-gaps.md)
 - [The check of key order starts without the positions of earlier rows](bugs/sql/key-check-starts-without-positions.md)
@@ -601,6 +628,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A grouped sink waited for a partition that it did not write](bugs/sql/null-groups-lock-every-partition.md)
 - [Two clusters loaded one file into a partition and into its parent](bugs/sql/partition-and-parent-race.md)
 - [Behind PgBouncer, the sinks counted their released sessions as other clients](bugs/sql/pooled-sessions-shrink-quota.md)
+- [A pooler without `DISCARD ALL` stopped every sink](bugs/sql/pooler-keeps-session-state.md)
 - [The connection probe asked a standby](bugs/sql/probe-asks-standby.md)
 - [A grouped sink stopped at its own table under a publication of all tables](bugs/sql/publication-stops-grouped-sink.md)
 - [Sink tasks waited for their rate while they held the table's lock](bugs/sql/rate-limit-waits-under-table-lock.md)
@@ -611,6 +639,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A failover soon after `sink add --replace` lost rows](bugs/sql/replace-then-failover.md)
 - [A replacement on a copy of its table brought deleted keys back](bugs/sql/replacement-on-copied-table.md)
 - [`sink add --replace` removed a working sink for one that stopped at once](bugs/sql/replacement-stops-at-missing-column.md)
+- [A replay waited forever at an order barrier that the sink had passed](bugs/sql/replay-waits-at-passed-barrier.md)
 - [A dump and restore ended the stop after a data-only restore](bugs/sql/restore-ends-truncation-stop.md)
 - [A rightly empty table stopped a rewind, and the error's advice doubled rows](bugs/sql/restored-progress-stops-empty-table.md)
 - [The runbook's restore emptied a job's tables for good](bugs/sql/rewind-accepts-truncated-table.md)
@@ -648,10 +677,12 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 - [A test blocked the database before every sink task had claimed](bugs/tests/commit-precedes-other-claims.md)
 - [`PipelineModelIT` waited for rows that could not come](bugs/tests/fault-threshold-after-start.md)
+- [`IcebergIT` froze a worker that no longer was the committer](bugs/tests/iceberg-test-freezes-former-committer.md)
 - [`ReplayModelIT` took a released epoch for a released row](bugs/tests/idle-vnode-releases-epoch.md)
 - [Two fault tests needed their faults to end within 30 s](bugs/tests/input-ends-before-the-faults.md)
 - [`AddColumnIT` compared two different backlogs](bugs/tests/job-backlog-of-two-sinks.md)
 - [The planted fault for uncommitted rows no longer compiled](bugs/tests/planted-fault-does-not-compile.md)
+- [`PipelineModelIT` ended a wait at one failed status request](bugs/tests/status-poll-ends-wait.md)
 
 ## bugs/valkey
 
