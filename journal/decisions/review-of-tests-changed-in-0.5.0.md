@@ -72,3 +72,31 @@ The review found three, and read their fixes in `b2f423c1` and `3e8d8468`:
 | `ReplayModelIT`: start at a time | Tightened: the epoch replaces the time only after a leader kill, and the time must then be refused. |
 | `StoreReplicas` | Tightened: the exception ends once a leader has answered a read of the restored table. Seed 73100096 and 500 new seeds of `restores` pass. |
 | `EmbeddedCandidateTest` | Tightened: exactly the newest 500 candidates stay restorable, each older one is refused without a saved row, and the discard at the limit is tested again. The expected failure remains. |
+
+## From 11402344 to c9cd2ff8
+
+Independent model reviewers read these changes and ran nothing. "First version" means one within this range, so such a test is no less strict than at `11402344`.
+
+| Test, invariant or model | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
+|---|---|---|---|---|
+| `PostgresLockContract.commitsARowThatOutlastsTheNetworkTimeoutAtARetry` | The expected failure became a test, also with a deferred trigger. It then began to repeat the second attempt for 100 s after any `SinkException`, because a probe can miss its 3 s under load. | Stricter, but **LESS STRICT** than its first version | An attempt fails as `REJECTED`, which stops a real sink; or the row commits only after several retries. | Ignore only `RETRYABLE` failures. |
+| `PostgresSessionTest.limitsTheQuotaToTheSizeOfASessionPool` | The expected failure became a test that fills the pool first. The bound is 3 instead of 5. | **LESS STRICT** in its precondition, by a design decision | The quota exceeds the size of a pool that has never been full. | None without a change of the product. |
+| `ConnectRecordTest.rejectsAnEventThatMisstatesItsRow` | A test of the wrong row became an expected failure, whose message must contain that row. | **LESS STRICT**, narrowly | A result that contains the wrong row and further text. | Assert the exact row before the expected failure. |
+| `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadSnapshotRow`, `ordersAMovedKeyAfterAnEarlierChunkOfAnUnreadSnapshot` (Kafka) | With the revert of their fix, the first became an expected failure and lost its move to an old partition. The second was deleted. `raisesNoChangeAboveALaterSnapshot` keeps the fault of that fix. | **LESS STRICT** than their first versions | A moved key keeps the row of an unread snapshot, which is a known issue. | Add the move to an old partition to the expected failure. |
+| `QueryOperationsIT.keepsASumOfZeroAfterAReplacementThatSelectsNoCount`, `QueryPlannerTest.keepsTheCountsOfASumInTheColumnsOfTheFormerQuery` | With the revert of their fix, the first became an expected failure and lost its `sink update`. The second was deleted with its code. | **LESS STRICT** than their first versions | A replacement confuses a sum of zero with null, which is a known issue. | None without a change of the product. |
+| `SqlRetractionIT`: restored jobs of 0.4.0 | The delete of an earlier run's row became an expected failure. The repeated delete now has a whole row; that of an upsert source moved to a run without state. Both restores omit `plan-version`. | **LESS STRICT** than their first versions, by a design decision | A restored second run drops the retractions of earlier rows, which is a known issue. Neither test covers a restore with `'plan-version' = '0.4'` any more. | Run `restoredJobOfRelease04SavesARepeatedDeleteOnce` with that option and an upsert source too. |
+| `SumCountsTest.rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob` | Lost the reloaded null sum, whose reset erased valid counts. | **LESS STRICT** than its first version, by a design decision | That key counts its rows twice. It is a known issue, with the expected failure `countsTheReloadedRowsOfANullSumOnce`. | None without a change of the product. |
+| `IcebergIT.commitsEachRowOnceThroughFaults` | Freezes the worker that has the blocked statement's socket, instead of the one that an earlier status named. It needs Linux's `/proc`. | As strict | None: it still requires a blocked commit, a second one after the freeze, and the exact output, with the same timeouts. | |
+| `CombiningIT.writesEachKeyOnceAfterAPauseInWhichAColumnWasAdded` | The source stops at the unknown field until the column is added. | As strict | None: the assertions are unchanged, and rows now always follow the column. | |
+| `DiskBudgetTest` | Two expected failures became tests with another cap and without their exact limits. `30c0d990` restored the cap of 2,000 and exact limits and reserves in two tests. Two narrower expected failures remain. | Stricter | None. | |
+| `PredecessorRestoreIT`, `CancellationIT` | They no longer wait for a reply of a local cluster that has ended. | As strict | None: the job's refusal or cancellation is still asserted. | |
+| `WriterMemoryTest.refusesATableWithTooManySnapshotsBeforeItLoadsThem` | 144 snapshots instead of 128. A new test requires that 128 load. | As strict, for a changed requirement | None, but no test covers 129 to 143. | |
+| `TableFixture.openStagingSinkTask` | Makes a first claim instead of a repeated one, which no longer creates a table. | As strict, for a changed requirement | None: its callers' assertions are unchanged. The new test of a renamed table covers only the committing sink task. | |
+| `EventVersionsTest` | An insert is raised only above its own key's delete, so a later tombstone ends the raise. The expected failure of several partitions now has the three cases that remain. | As strict, for a changed requirement | None: new cases forbid a raise above another key's delete. | |
+| `SqlValidRowContract.waitsForTheReplayOfAnotherClustersSink` | The expected failure became tests that the replay stops, and that the later row remains. | As strict, for a changed requirement | None. The later sink still does not wait. | |
+| `MetadataCheckTest`, `SavedOffsetsTest`, `PartitionHistoryTest`, `ScanCheckpointsTest`, `StagedFilesTest`, `RestCatalogTest` | An extracted scenario with the default timeout; a discovered partition, beside a new test of the update; longer offsets; another file suffix. | As strict | None. | |
+| `MetadataLossTest`, `AddedUpsertSinkIT`, `KafkaTopicChangesIT`, `GrowingFileTest`, `SqlSinkIT`, Valkey's `ServerFaultTest` | Expected failures became assertions. | Stricter | None. | |
+| `ReplayModelIT`, `StoreReplicas`, `SinksStopOnlyForALoss`, `EmbeddedCandidateTest`, `DeadLetterTest`, `KafkaSinkFaultTest`, the deadlock test of `PostgresLockContract` | Tightened as listed above, or more cases and assertions. | Stricter | None. | |
+| `LogFixture.waitForJob`, `WarehouseFixture.waitForCommit` | The first repeats a failed request within the same timeout. The second also waits for the claims. | As strict | None: an unmet condition still fails. | |
+| The simulation; planted faults `commit-partial-epoch` and `answer-poll-of-removed-sink` | A new scenario; the others keep their draws. The patches follow moved code. | As strict | None. | |
+| `SuccessionTest`, `ConnectRecordTest`, `OwnershipIT`, `RestoredClusterTest`, `PositionHistoryTest`, `BrokerLogs`, `SourceJob`, `FakeCatalog` and the other fixtures | Moved tests, extracted methods, signatures and formatting. | As strict | None. | |
