@@ -123,6 +123,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
 - [LogReader against Fluss's scanner](measurements/log-reader-and-fluss.md)
 - [Failover of a one-core coordinator with many jobs](measurements/one-core-failover.md)
+- [Repeated tests, planted faults and earlier scripts](measurements/repeated-checks-of-0.5.0.md)
 - [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
 - [What a 50 ms interval costs](measurements/short-intervals.md)

@@ -79,7 +79,7 @@ Independent model reviewers read these changes and ran nothing. "First version" 
 
 | Test, invariant or model | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
 |---|---|---|---|---|
-| `PostgresLockContract.commitsARowThatOutlastsTheNetworkTimeoutAtARetry` | The expected failure became a test, also with a deferred trigger. It then began to repeat the second attempt for 100 s after any `SinkException`, because a probe can miss its 3 s under load. | Stricter, but **LESS STRICT** than its first version | An attempt fails as `REJECTED`, which stops a real sink; or the row commits only after several retries. | Ignore only `RETRYABLE` failures. |
+| `PostgresLockContract.commitsARowThatOutlastsTheNetworkTimeoutAtARetry` | The expected failure became a test, also with a deferred trigger. It then began to repeat the second attempt for 100 s after any `SinkException`, because a probe can miss its 3 s under load. | Stricter, but **LESS STRICT** than its first version | An attempt fails as `REJECTED`, which stops a real sink; or the row commits only after several retries. | Done: it ignores only `RETRYABLE` failures. |
 | `PostgresSessionTest.limitsTheQuotaToTheSizeOfASessionPool` | The expected failure became a test that fills the pool first. The bound is 3 instead of 5. | **LESS STRICT** in its precondition, by a design decision | The quota exceeds the size of a pool that has never been full. | None without a change of the product. |
 | `ConnectRecordTest.rejectsAnEventThatMisstatesItsRow` | A test of the wrong row became an expected failure, whose message must contain that row. | **LESS STRICT**, narrowly | A result that contains the wrong row and further text. | Assert the exact row before the expected failure. |
 | `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadSnapshotRow`, `ordersAMovedKeyAfterAnEarlierChunkOfAnUnreadSnapshot` (Kafka) | With the revert of their fix, the first became an expected failure and lost its move to an old partition. The second was deleted. `raisesNoChangeAboveALaterSnapshot` keeps the fault of that fix. | **LESS STRICT** than their first versions | A moved key keeps the row of an unread snapshot, which is a known issue. | Add the move to an old partition to the expected failure. |

@@ -52,6 +52,27 @@ bin/epochlog bench --duration 5s --outage 20s --json --actors 400 --rate 1000000
 
 All six runs passed the gate. The median catch-up is 2% longer and the median CPU time 4% higher, which three runs do not resolve.
 
+## With Valkey, at `c9cd2ff8`
+
+That commit adds a writer token to each blob append, and more work to Valkey's commit script. The host was busy: the virtual CPUs waited 79 to 733 s in a run, and the CPU times rose with that wait. So these runs show only large differences.
+
+```sh
+bin/epochlog bench --warm-up 12s --duration 12s --json --actors 400 --rate 2000000
+bin/epochlog bench --warm-up 15s --duration 12s --json --input kafka_json --rate 100000 --valkey-shards 2
+```
+
+| Load | Figure | 0.4.0 | `c9cd2ff8` |
+|---|---|---|---|
+| Both | Wait of the virtual CPUs, s | 733, 555, 79 | 602, 416, 413 |
+| Generator | Product's CPU, ns for each row | 2,521, 2,094, 1,561 | 2,835, 1,915, 1,813 |
+| | Longest checkpoint, ms | 112, 55, 24 | 632, 215, 32 |
+| | Freshness p99, ms | 2,197, 1,342, 1,169 | **15,856**, 1,841, 1,215 |
+| Kafka to PostgreSQL and Valkey | Product's CPU, ns for each row | none, 30,970, 22,456 | 33,670, 30,908, 25,937 |
+| | Valkey's CPU, ns for each row | none, 13,854, 11,594 | 16,914, 15,491, 14,829 |
+| | Valkey's freshness p99, ms | none, 2,117, 1,693 | 2,230, 2,757, 1,892 |
+
+One Kafka run of 0.4.0 printed no such figures, and its error was not kept. Valkey's CPU time was higher in all three runs than in both of 0.4.0, by 7 to 22% above the higher one; the list of keys and the checks of the counts are the likely cost. The freshness of 15.9 s is not explained.
+
 ## Not measured
 
-Saturation, the Kafka and Valkey sinks, the SQL sinks' request before their first transaction, versioned upserts, Flink, consumers, and the fixes after `3e8d8468`.
+Saturation, the Kafka sink, the file and Debezium sources, the SQL sinks' request before their first transaction, versioned upserts, Flink, consumers, and a catch-up after `3e8d8468`.

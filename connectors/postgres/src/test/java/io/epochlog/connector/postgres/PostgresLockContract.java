@@ -163,7 +163,8 @@ abstract class PostgresLockContract extends PostgresTableContract {
     long committedRowCount =
         await()
             .atMost(Duration.ofSeconds(100))
-            .ignoreExceptionsInstanceOf(SinkException.class)
+            .ignoreExceptionsMatching(
+                failure -> failure instanceof SinkException e && e.getKind() == RETRYABLE)
             .until(
                 () -> {
                   SinkDriver retry = openDriver(sink, SCHEMA, 2);
