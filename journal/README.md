@@ -185,6 +185,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A node deleted a replica that the metadata listed](bugs/blobs/copy-deleted-after-unknown-outcome.md)
 - [A writer that could not reach one blob node filled the others](bugs/blobs/cut-writer-fills-disks.md)
 - [A failed Raft fsync, a restart and a reboot lost every later checkpoint](bugs/blobs/failed-fsync-then-reboot.md)
+- [An external job is stuck before its first checkpoint, below its disk share](bugs/blobs/first-checkpoint-below-share.md)
 - [A frozen blob node that was alone in its zone delayed checkpoints beyond 500 ms](bugs/blobs/frozen-node-of-small-zone.md)
 - [A job stayed throttled behind one full blob node](bugs/blobs/job-stuck-behind-one-full-node.md)
 - [With fewer than three usable blob nodes, an open blob stayed at one replica](bugs/blobs/last-replica-of-open-blob.md)

@@ -8,7 +8,11 @@ Two earlier series shared all the busy cores, at a load average of about 200. In
 
 ## Planted faults
 
-At `11402344` all 116 applied exactly, compiled and were caught.
+At `11402344` all 116 applied exactly, compiled and were caught, and so were all 117 at `c9cd2ff8`.
+
+## New seeds
+
+At `c9cd2ff8`, 20,000 ordinary seeds from 92000000 passed. So did 1,000 seeds from 93000000 of each of `external`, `small-disks`, both blob node and both stale answer scenarios, `worker-shortage`, `sparse-job`, `restores` and `upgrade`. One seed of `external-small-disks` [failed](../bugs/blobs/first-checkpoint-below-share.md). That scenario and the twelve others did not finish 1,000 seeds in the available time.
 
 ## The scripts of earlier bugs
 
