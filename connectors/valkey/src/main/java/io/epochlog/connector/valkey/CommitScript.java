@@ -12,6 +12,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ final class CommitScript {
   private static final int STRING_TAG = 0xdb;
   private static final int ARRAY_TAG = 0xdd;
 
+  private static final int COUNTS_KEY_INDEX = 1;
   private static final ByteString STAGED_STATE_PREFIX = ByteString.copyFromUtf8("state:");
 
   /** Replaces the progress entry of {@code vnode}, which thereby advances by {@code rowCount}. */
@@ -83,7 +85,7 @@ final class CommitScript {
     this.statesKey = statesKey.getBytes(UTF_8);
     stagingKey = stagingName.getBytes(UTF_8);
     keys =
-        List.of(
+        Arrays.asList(
             progressKey,
             options.formatCountsKey(),
             statesKey,
@@ -92,6 +94,10 @@ final class CommitScript {
             stagingName,
             KeyList.formatListKey(keySpace),
             KeyList.formatReplayedKey(keySpace));
+  }
+
+  void setCountsKey(String countsKey) {
+    keys.set(COUNTS_KEY_INDEX, countsKey);
   }
 
   /** Returns the states that the keys of {@code changes} have after the staged parts. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Strings;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.core.schema.Column;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobRecord;
@@ -12,11 +13,15 @@ import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
@@ -55,13 +60,50 @@ final class CountLayouts {
     return keySpace.formatMetadataKey("counts", String.join(",", countNames));
   }
 
-  /** Includes the locations of other writers, because release 0.4.0 has registered none. */
-  static void registerLayouts(Jedis client, ValkeyOptions options) throws IOException {
-    if (listOwnLocations(options).isEmpty()) {
-      return;
+  /** Returns the name of the hash that maps a sink's id to its separate hash of counts. */
+  static String formatAssignmentsKey(KeySpace keySpace) {
+    return keySpace.formatMetadataKey(
+        "separate-counts", Integer.toString(keySpace.keyColumnCount()));
+  }
+
+  /**
+   * Returns another hash of counts for a new sink, if the default one has the row count of another
+   * job with other sums. The names of their counts are equal if they select the counts of values.
+   */
+  static Optional<String> findSeparateCountsKey(
+      Jedis client, ValkeyOptions options, SinkClaim claim) throws IOException {
+    String defaultKey = options.formatCountsKey();
+    Set<String> sumNames = listSumsWithRowCountIn(listOwnLocations(options, null), defaultKey);
+    // Release 0.4.0 would continue the sink in the default hash.
+    if (sumNames.isEmpty() || !options.recordsKeys()) {
+      return Optional.empty();
+    }
+    for (RecordedWriter writer : RecordedWriter.readWriters(client, options.keySpace())) {
+      Set<String> otherNames = listSumsWithRowCountIn(readLocations(client, writer), defaultKey);
+      if (!writer.record().getLogId().equals(claim.logId().toString())
+          && writer.getKeySpace().equals(options.keySpace())
+          && !otherNames.isEmpty()
+          && !otherNames.equals(sumNames)) {
+        List<String> names = new ArrayList<>(options.listCountNames());
+        names.addAll(sumNames);
+        return Optional.of(
+            options.keySpace().formatMetadataKey("sum-counts", String.join(",", names)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Includes the locations of other writers, because release 0.4.0 has registered none. Returns the
+   * name of the sink's hash of counts.
+   */
+  static String registerLayouts(Jedis client, ValkeyOptions options, SinkClaim claim)
+      throws IOException {
+    if (listOwnLocations(options, null).isEmpty()) {
+      return options.formatCountsKey();
     }
     byte[] registryKey = formatRegistryKey(options.keySpace()).getBytes(UTF_8);
-    for (Location location : readLocations(client, options)) {
+    for (Location location : readLocations(client, options, claim)) {
       client.hset(
           registryKey,
           CommitScript.packValues(
@@ -72,46 +114,90 @@ final class CountLayouts {
               location.field),
           Strings.nullToEmpty(location.countsKey).getBytes(UTF_8));
     }
+    return Objects.requireNonNullElse(
+        readSeparateKey(client, options.keySpace(), claim.sinkId().toString()),
+        options.formatCountsKey());
   }
 
   /** Returns the names of all hashes of internal counts. */
-  static Set<String> readCountsKeys(Jedis client, ValkeyOptions options) throws IOException {
+  static Set<String> readCountsKeys(Jedis client, ValkeyOptions options, SinkClaim claim)
+      throws IOException {
     Set<String> keys = new HashSet<>(client.hvals(formatRegistryKey(options.keySpace())));
-    readLocations(client, options)
-        .forEach(location -> keys.add(Strings.nullToEmpty(location.countsKey)));
+    keys.addAll(listCountsKeys(readLocations(client, options, claim)));
     keys.remove("");
     return keys;
   }
 
+  /** Returns the names of the hashes with the internal counts of {@code writer}. */
+  static Set<String> readCountsKeys(Jedis client, RecordedWriter writer) throws IOException {
+    return listCountsKeys(readLocations(client, writer));
+  }
+
+  private static Set<String> listCountsKeys(Collection<Location> locations) {
+    return locations.stream()
+        .map(Location::countsKey)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<String> listSumsWithRowCountIn(List<Location> locations, String countsKey) {
+    return locations.stream()
+        .filter(location -> location.countsRows && countsKey.equals(location.countsKey))
+        .map(Location::sumName)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static @Nullable String readSeparateKey(Jedis client, KeySpace keySpace, String sinkId) {
+    return client.hget(formatAssignmentsKey(keySpace), sinkId);
+  }
+
   /** Returns the locations of the sink and of the recorded writers. */
-  private static Set<Location> readLocations(Jedis client, ValkeyOptions options)
+  private static Set<Location> readLocations(Jedis client, ValkeyOptions options, SinkClaim claim)
       throws IOException {
     KeySpace keySpace = options.keySpace();
-    Set<Location> locations = new HashSet<>(listOwnLocations(options));
+    Set<Location> locations =
+        new HashSet<>(
+            listOwnLocations(
+                options, readSeparateKey(client, keySpace, claim.sinkId().toString())));
     for (RecordedWriter writer : RecordedWriter.readWriters(client, keySpace)) {
-      Optional<JobRecord> input =
-          writer.getKeySpace().equals(keySpace) ? writer.readInput(client) : Optional.empty();
-      for (TargetRecord target : input.map(JobRecord::getTargetsList).orElse(List.of())) {
-        ConnectorSpec sink = target.getSpec().getConnector();
-        locations.addAll(
-            listLocations(
-                keySpace,
-                sink.getQuery().getColumnsList().stream().map(QueryColumn::getName).toList(),
-                new ConnectorOptions(sink).findAggregation()));
+      if (writer.getKeySpace().equals(keySpace)) {
+        locations.addAll(readLocations(client, writer));
       }
     }
     return locations;
   }
 
-  private static List<Location> listOwnLocations(ValkeyOptions options) {
+  private static List<Location> readLocations(Jedis client, RecordedWriter writer)
+      throws IOException {
+    KeySpace keySpace = writer.getKeySpace();
+    List<Location> locations = new ArrayList<>();
+    for (TargetRecord target :
+        writer.readInput(client).map(JobRecord::getTargetsList).orElse(List.of())) {
+      ConnectorSpec sink = target.getSpec().getConnector();
+      locations.addAll(
+          listLocations(
+              keySpace,
+              readSeparateKey(client, keySpace, writer.record().getSinkId()),
+              sink.getQuery().getColumnsList().stream().map(QueryColumn::getName).toList(),
+              new ConnectorOptions(sink).findAggregation()));
+    }
+    return locations;
+  }
+
+  private static List<Location> listOwnLocations(
+      ValkeyOptions options, @Nullable String separateKey) {
     return listLocations(
         options.keySpace(),
+        separateKey,
         options.schema().columns().stream().map(Column::name).toList(),
         options.aggregation());
   }
 
   private static List<Location> listLocations(
-      KeySpace keySpace, List<String> names, Optional<Aggregation> aggregation) {
+      KeySpace keySpace,
+      @Nullable String separateKey,
+      List<String> names,
+      Optional<Aggregation> aggregation) {
     List<Aggregation.MergedColumn> columns =
         aggregation.map(Aggregation::columns).orElse(List.of());
     List<String> countNames =
@@ -119,6 +205,8 @@ final class CountLayouts {
             .filter(index -> columns.get(index).isInternal())
             .mapToObj(names::get)
             .toList();
+    String countsKey =
+        Objects.requireNonNullElse(separateKey, formatCountsKey(keySpace, countNames));
     List<Location> locations = new ArrayList<>();
     for (int index = 0; index < columns.size(); index++) {
       Aggregation.SumCounts counts = columns.get(index).sumCounts().orElse(null);
@@ -126,9 +214,9 @@ final class CountLayouts {
         Collections.addAll(
             locations,
             locateCount(
-                keySpace, countNames, names.get(index), true, names.get(counts.rowCountIndex())),
+                countsKey, countNames, names.get(index), true, names.get(counts.rowCountIndex())),
             locateCount(
-                keySpace,
+                countsKey,
                 countNames,
                 names.get(index),
                 false,
@@ -139,10 +227,10 @@ final class CountLayouts {
   }
 
   private static Location locateCount(
-      KeySpace keySpace, List<String> countNames, String sumName, boolean countsRows, String name) {
+      String countsKey, List<String> countNames, String sumName, boolean countsRows, String name) {
     int position = countNames.indexOf(name) + 1;
     return position == 0
         ? new Location(sumName, countsRows, null, 0, name)
-        : new Location(sumName, countsRows, formatCountsKey(keySpace, countNames), position, null);
+        : new Location(sumName, countsRows, countsKey, position, null);
   }
 }

@@ -20,7 +20,10 @@ final class KeyList {
     return keySpace.formatMetadataKey("keys", Integer.toString(keySpace.keyColumnCount()));
   }
 
-  /** Returns the name of the hash whose fields are the tags of the replayed sinks. */
+  /**
+   * Returns the name of the hash whose fields are the tags of the replayed sinks. The value is
+   * empty, except for {@link ClearedWriters}.
+   */
   static String formatReplayedKey(KeySpace keySpace) {
     return keySpace.formatMetadataKey("replayed", Integer.toString(keySpace.keyColumnCount()));
   }
@@ -46,7 +49,7 @@ final class KeyList {
   }
 
   static void markReplayed(Transaction transaction, RecordedWriter writer) {
-    transaction.hset(
+    transaction.hsetnx(
         formatReplayedKey(writer.getKeySpace()), formatTag(writer.record().getSinkId()), "");
   }
 }

@@ -98,11 +98,18 @@ final class KeySpaceOwnership {
       List<JobRecord> catalog = others.isEmpty() ? List.of() : context.catalog().listJobs();
       List<RecordedWriter> displaced =
           own.isPresent() ? List.of() : listEndedWithoutKeys(others, catalog);
-      return tryStoreRecord(
-              job,
-              displaced,
-              KeyList.listReplayedWriters(claim, others, catalog),
-              own.isEmpty() && displaced.size() == others.size())
+      List<RecordedWriter> replayed = KeyList.listReplayedWriters(claim, others, catalog);
+      boolean isOnlyWriter = own.isEmpty() && displaced.size() == others.size();
+      ClearedWriters cleared =
+          own.isPresent() || isOnlyWriter
+              ? ClearedWriters.NONE
+              : ClearedWriters.findClearedWriters(
+                  client,
+                  keySpace,
+                  replayed,
+                  writer -> findConflict(writer, job, Optional.empty(), true).isPresent(),
+                  stepListener);
+      return tryStoreRecord(job, displaced, replayed, cleared, isOnlyWriter)
           && OwnershipChecks.hasAllInput(claim, job);
     }
     if (client.hexists(progressKey, FENCED_FIELD)) {
@@ -137,7 +144,8 @@ final class KeySpaceOwnership {
     }
     others.removeAll(displaced);
     checkPredecessors(others, start);
-    return tryStoreRecord(job, displaced, List.of(), own.isEmpty() && others.isEmpty());
+    return tryStoreRecord(
+        job, displaced, List.of(), ClearedWriters.NONE, own.isEmpty() && others.isEmpty());
   }
 
   /** Another shard's server lacks this shard's progress, which would look like lost writes. */
@@ -253,6 +261,7 @@ final class KeySpaceOwnership {
       JobRecord job,
       List<RecordedWriter> displaced,
       List<RecordedWriter> replayed,
+      ClearedWriters cleared,
       boolean isOnlyWriter)
       throws SinkException, IOException {
     StaleMetadata stale =
@@ -260,6 +269,10 @@ final class KeySpaceOwnership {
             ? StaleMetadata.readMetadata(client, options, claim, stepListener)
             : null;
     String sinkId = claim.sinkId().toString();
+    Optional<String> separateCountsKey =
+        isOnlyWriter || client.hexists(RecordedWriter.RECORDS_KEY, ownField)
+            ? Optional.empty()
+            : CountLayouts.findSeparateCountsKey(client, options, claim);
     WriterRecord record =
         WriterRecord.newBuilder()
             .setSinkId(sinkId)
@@ -287,6 +300,9 @@ final class KeySpaceOwnership {
         transaction.hdel(RecordedWriter.INPUTS_KEY, other.field());
       }
       replayed.forEach(writer -> KeyList.markReplayed(transaction, writer));
+      cleared.markCleared(transaction);
+      separateCountsKey.ifPresent(
+          key -> transaction.hset(CountLayouts.formatAssignmentsKey(keySpace), sinkId, key));
       if (stale != null) {
         stale.deleteMetadata(transaction);
       }

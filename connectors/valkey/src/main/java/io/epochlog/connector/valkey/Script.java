@@ -15,6 +15,7 @@ import redis.clients.jedis.exceptions.JedisNoScriptException;
 enum Script {
   CLAIM("claim.lua"),
   CLEAR("clear.lua"),
+  PROBE_KEYS("probe-keys.lua"),
   TIMELINE("timeline.lua"),
   COMMIT("arguments.lua", "merge.lua", "counts.lua", "key-list.lua", "commit.lua");
 

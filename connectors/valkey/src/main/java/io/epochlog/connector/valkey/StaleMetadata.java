@@ -21,7 +21,7 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
       Jedis client, ValkeyOptions options, SinkClaim claim, Consumer<String> stepListener)
       throws IOException, SinkException {
     KeySpace keySpace = options.keySpace();
-    List<String> hashKeys = new ArrayList<>(CountLayouts.readCountsKeys(client, options));
+    List<String> hashKeys = new ArrayList<>(CountLayouts.readCountsKeys(client, options, claim));
     // If the sinks themselves have deleted every key, those deletes still apply.
     List<String> statesKeys =
         VersionNames.listNames(options, claim).stream()

@@ -303,7 +303,7 @@ final class ValkeyConnection implements SinkConnection {
               ShardListCheck.isComparisonRequired(claim, wasAccepted))
           .registerSink(registry);
     }
-    CountLayouts.registerLayouts(client, options);
+    commitScript.setCountsKey(CountLayouts.registerLayouts(client, options, claim));
     return succession.limitStart(client, initial, hasProgress);
   }
 

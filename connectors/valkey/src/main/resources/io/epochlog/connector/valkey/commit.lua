@@ -42,10 +42,7 @@ local function check_absent_fields(key, row)
     list_entries[key] = entry
     if is_missing then missing_keys[#missing_keys + 1] = key end
   end
-  if reset_keys[key] or has_obsolete_counts(key, row) then
-    reset_keys[key] = true
-    for column = field_count + 1, column_count do row[column] = false end
-  end
+  if has_obsolete_counts(key, row) then reset_all_counts(key, row) end
 end
 
 -- Applies changes to the rows, and returns an error reply or nil.
@@ -120,8 +117,8 @@ end
 
 if #missing_keys > 0 then return report_missing_keys(missing_keys) end
 local list_assignments = plan_list_changes(keys, rows, list_entries, deletes)
-for key in pairs(reset_keys) do
-  for hash_key in pairs(count_hashes) do deletes[#deletes + 1] = {'HDEL', hash_key, key} end
+for key, hash_keys in pairs(reset_keys) do
+  for hash_key in pairs(hash_keys) do deletes[#deletes + 1] = {'HDEL', hash_key, key} end
 end
 
 if #moved_keys > 0 and not has_permission('HSET', moved_key, '', '')

@@ -21,8 +21,22 @@ local function split_counts(hash_key, key, counts)
   return counts
 end
 
--- The keys whose stored counts belong to a hash that was deleted.
+-- For each key whose stored counts belong to deleted fields, the set of the hashes with those counts.
 local reset_keys = {}
+
+local function is_reset(key, hash_key)
+  return reset_keys[key] and reset_keys[key][hash_key]
+end
+
+local function reset_counts(key, row, hash_key)
+  reset_keys[key] = reset_keys[key] or {}
+  reset_keys[key][hash_key] = true
+  for column = field_count + 1, hash_key == counts_key and column_count or 0 do row[column] = false end
+end
+
+local function reset_all_counts(key, row)
+  for hash_key in pairs(count_hashes) do reset_counts(key, row, hash_key) end
+end
 
 -- column: that of this sink's part of the count in row.
 -- subject: the sum's column for the count of its values, and the negation for that of its rows.
@@ -31,7 +45,7 @@ local function is_count_zero(key, row, column, subject)
   for _, location in ipairs(other_locations) do
     if location.subject == subject then
       local count = location.field and call('HGET', key, location.field)
-        or location.hash_key and not reset_keys[key]
+        or location.hash_key and not is_reset(key, location.hash_key)
           and split_counts(location.hash_key, key, {})[location.position]
       total = count and add_integers(count, total) or total
     end

@@ -34,16 +34,24 @@ end
 -- Examines a listed key whose hash has none of this sink's fields. Returns its entry without the
 -- replayed sinks whose fields are gone, and whether another client has deleted any other sink's.
 local function examine_key(key, row)
-  local entry, is_missing = read_entry(key), false
+  local entry, is_missing, was_replayed, obsolete_hashes = read_entry(key), false, false, {}
   for tag, field in pairs(entry) do
     local is_deleted = field and call('HLEN', key) == 0
     if columns_by_field[field] then is_deleted = not are_all_fields_null(key, row) end
-    if is_deleted and call('HEXISTS', replayed_key, tag) == 1 then
-      entry[tag] = nil
-      reset_keys[key] = call('HLEN', key) == 0 or nil
+    local mark = (is_deleted or not field) and tag ~= sink_tag and call('HGET', replayed_key, tag)
+    if mark and mark ~= '' then
+      entry[tag], obsolete_hashes[tag] = nil, cmsgpack.unpack(mark)
+    elseif mark and is_deleted then
+      entry[tag], was_replayed = nil, true
     elseif is_deleted then
       is_missing = true
     end
+  end
+  for _, hash_keys in pairs(obsolete_hashes) do
+    for _, hash_key in ipairs(hash_keys) do reset_counts(key, row, hash_key) end
+  end
+  if (was_replayed or next(obsolete_hashes) and not next(entry)) and call('HLEN', key) == 0 then
+    reset_all_counts(key, row)
   end
   return entry, is_missing
 end

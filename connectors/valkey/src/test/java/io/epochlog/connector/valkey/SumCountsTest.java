@@ -15,10 +15,12 @@ import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,7 +168,6 @@ class SumCountsTest extends ValkeyFixture {
     assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "shared", 5, 1, 1)::commitRows);
   }
 
-  /** A null sum has no hash, so nothing shows whether its job's hashes were deleted. */
   @Test
   void countsTheReloadedRowsOfANullSumOnce() throws Exception {
     Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
@@ -184,7 +185,138 @@ class SumCountsTest extends ValkeyFixture {
         .addChange(Operation.DELETE, 0, "null", null, 1, 0)
         .commitRows();
 
+    assertThat(openClient().hget("card:null", "total")).isEqualTo("0");
+  }
+
+  /** A replay without deleted hashes counts each row twice, and so does a null sum. */
+  @ParameterizedTest
+  @CsvSource({"true, a, 0", "true, c, 0", "false, a,"})
+  void resetsTheCountsOfANullSumOnlyIfAllHashesOfItsSinkWereDeleted(
+      boolean deletesAll, String splitId, @Nullable String expectedSum) throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    SinkDriver earlier = claimVnodes(dropped.createDriver(0)).addRow(0, "null", null, 1, 0);
+    // The list needs several pages.
+    int keyCount = 3000;
+    IntStream.range(0, keyCount).forEach(key -> earlier.addRow(0, "k" + key, 5, 1, 1));
+    earlier.commitRows();
+    claimVnodes(catalog.submitJob(schema, "b").addSink(createSums(schema)).createDriver(0))
+        .addRow(0, "other", 1, 1, 1)
+        .commitRows();
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.del(
+        IntStream.range(deletesAll ? 0 : 1, keyCount)
+            .mapToObj(key -> "card:k" + key)
+            .toArray(String[]::new));
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, splitId).addSink(createSums(schema));
+    job.allowReplay();
+
+    claimVnodes(job.createDriver(0)).addRow(0, "null", null, 1, 0).commitRows();
+    assertThat(client.hget("card:null", "total")).isNull();
+    claimVnodes(job.createDriver(0))
+        .addChange(Operation.DELETE, 0, "null", null, 1, 0)
+        .commitRows();
+
+    assertThat(client.hget("card:null", "total")).isEqualTo(expectedSum);
+  }
+
+  /** Both jobs add to one entry, which does not show the part of either. */
+  @Test
+  void countsTheReloadedRowsOfANullSumOnceBesideAnotherJobsRows() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    claimVnodes(dropped.createDriver(0)).addRow(0, "null", null, 1, 0).commitRows();
+    SinkDriver other =
+        claimVnodes(catalog.submitJob(schema, "b").addSink(createSums(schema)).createDriver(0));
+    other.addRow(0, "null", null, 1, 0).addRow(0, "other", 1, 1, 1).commitRows();
+    dropped.dropJob();
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    job.allowReplay();
+
+    claimVnodes(job.createDriver(0))
+        .addRow(0, "null", null, 1, 0)
+        .addChange(Operation.DELETE, 0, "null", null, 1, 0)
+        .commitRows();
+    other.addChange(Operation.DELETE, 0, "null", null, 1, 0).commitRows();
+
     String sum = openClient().hget("card:null", "total");
+    ExpectedFailure.assertFailsWith(
+        "the sum of no rows is null",
+        () -> assertThat(sum).withFailMessage("the sum of no rows is %s", sum).isEqualTo("0"));
+  }
+
+  @Test
+  void reloadsTheFieldsOfAJobIntoHashesThatAnotherJobWrites() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    Schema refunds = createKeyedSchema(1, "id", "refunds", "_row_count", "_count_refunds");
+    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    claimVnodes(dropped.createDriver(0))
+        .addRow(0, "value", 5, 1, 1)
+        .addRow(0, "null", null, 1, 0)
+        .addRow(0, "no-refund", 5, 1, 1)
+        .commitRows();
+    SinkDriver other =
+        claimVnodes(catalog.submitJob(refunds, "b").addSink(createSums(refunds)).createDriver(0));
+    other.addRow(0, "value", 1, 1, 1).addRow(0, "null", 1, 1, 1);
+    other.addRow(0, "no-refund", null, 1, 0).commitRows();
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.hdel("card:value", "total");
+    client.hdel("card:no-refund", "total");
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    job.allowReplay();
+
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "value", 5, 1, 1).addRow(0, "null", null, 1, 0);
+    driver.addRow(0, "no-refund", 5, 1, 1).commitRows();
+    driver.addRow(0, "value", null, 1, 0).addChange(Operation.DELETE, 0, "value", 5, 1, 1);
+    driver.addChange(Operation.DELETE, 0, "null", null, 1, 0).commitRows();
+    other.addChange(Operation.DELETE, 0, "no-refund", null, 1, 0).commitRows();
+
+    assertThat(List.of("value", "null", "no-refund"))
+        .map(key -> client.hmget("card:" + key, "total", "refunds"))
+        .containsExactly(Arrays.asList(null, "1"), List.of("0", "1"), List.of("5", "0"));
+  }
+
+  /** Each query selects the count of its values, so both have only the internal row count. */
+  @Test
+  void countsNoRowOfAJobWithOtherSumsAndEqualInternalCounts() throws Exception {
+    CountedSum payments = openCountedSum("a", "_row_count", "values");
+    payments.addRow(Operation.INSERT, "a", 5).addRow(Operation.INSERT, "b", 5).driver.commitRows();
+    Schema schema = createKeyedSchema(1, "id", "refunds", "refund_count", "_row_count");
+    ConnectorOptions options = createSums(schema, "_row_count", _ -> "refund_count");
+    FakeCatalog.FakeJob refunds = catalog.submitJob(schema, "b").addSink(options);
+    claimVnodes(refunds.createDriver(0))
+        .addRow(0, "a", 3, 1, 1)
+        .addRow(0, "b", 3, 1, 1)
+        .addRow(0, "c", null, 0, 1)
+        .commitRows();
+
+    claimVnodes(refunds.createDriver(0))
+        .addChange(Operation.DELETE, 0, "b", 3, 1, 1)
+        .addChange(Operation.DELETE, 0, "c", null, 0, 1)
+        .commitRows();
+    payments.addRow(Operation.DELETE, "a", 5).driver.commitRows();
+
+    assertThat(List.of("a", "b", "c"))
+        .map(key -> openClient().hmget("card:" + key, "total", "refunds"))
+        .containsExactly(List.of("0", "3"), List.of("5", "0"), Arrays.asList(null, "0"));
+  }
+
+  @Test
+  void countsNoRowOfAJobWithOtherSumsThatSelectsTheSameRowCount() throws Exception {
+    CountedSum payments = openCountedSum("a", "rows", "_count_total");
+    Schema schema = createKeyedSchema(1, "id", "refunds", "rows", "_count_refunds");
+    ConnectorOptions options = createSums(schema, "rows", _ -> "_count_refunds");
+    SinkDriver refunds =
+        claimVnodes(catalog.submitJob(schema, "b").addSink(options).createDriver(0));
+
+    refunds.addRow(0, "a", 3, 1, 1).commitRows();
+    payments.addRow(Operation.INSERT, "a", 5).addRow(Operation.DELETE, "a", 5).driver.commitRows();
+    refunds.addChange(Operation.DELETE, 0, "a", 3, 1, 1).commitRows();
+
+    String sum = openClient().hget("card:a", "total");
     ExpectedFailure.assertFailsWith(
         "the sum of no rows is null",
         () -> assertThat(sum).withFailMessage("the sum of no rows is %s", sum).isEqualTo("0"));

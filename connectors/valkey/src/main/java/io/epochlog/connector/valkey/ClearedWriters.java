@@ -1,0 +1,129 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochlog.client.connector.SinkException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Transaction;
+import redis.clients.jedis.params.ScanParams;
+
+/**
+ * The replayed writers of those jobs of which no listed field remains. Their internal counts are
+ * obsolete, also for a null sum, which has no field to delete.
+ *
+ * @param exclusiveCountsKeys the hashes of counts that no other writer has used
+ */
+record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCountsKeys) {
+  static final ClearedWriters NONE = new ClearedWriters(List.of(), List.of());
+
+  /** Compares the input of the claiming sink with that of an ended one. */
+  interface InputCheck {
+    boolean repeatsInput(RecordedWriter writer) throws SinkException, IOException;
+  }
+
+  /** The tags of the sinks that have a list entry of each kind. */
+  private record ListedTags(Set<String> withoutField, Set<String> deleted, Set<String> existing) {}
+
+  /** Only the input shows whether a job is loaded again if all its sums were null. */
+  static ClearedWriters findClearedWriters(
+      Jedis client,
+      KeySpace keySpace,
+      List<RecordedWriter> replayed,
+      InputCheck inputCheck,
+      Consumer<String> stepListener)
+      throws SinkException, IOException {
+    List<RecordedWriter> candidates = new ArrayList<>();
+    for (RecordedWriter writer : replayed) {
+      if (writer.getKeySpace().equals(keySpace)
+          && !CountLayouts.readCountsKeys(client, writer).isEmpty()) {
+        candidates.add(writer);
+      }
+    }
+    if (candidates.isEmpty()) {
+      return NONE;
+    }
+    ListedTags tags = scanList(client, keySpace, listTags(replayed), stepListener);
+    List<RecordedWriter> cleared = new ArrayList<>();
+    for (RecordedWriter writer : candidates) {
+      List<String> jobTags =
+          listTags(
+              replayed.stream()
+                  .filter(other -> other.record().getLogId().equals(writer.record().getLogId()))
+                  .toList());
+      if (Collections.disjoint(jobTags, tags.existing)
+          && (!Collections.disjoint(jobTags, tags.deleted)
+              || (!Collections.disjoint(jobTags, tags.withoutField)
+                  && inputCheck.repeatsInput(writer)))) {
+        cleared.add(writer);
+      }
+    }
+    return new ClearedWriters(cleared, readExclusiveCountsKeys(client, keySpace, cleared));
+  }
+
+  /** {@code key-list.lua} resets the counts of each of their keys at its next row. */
+  void markCleared(Transaction transaction) {
+    for (RecordedWriter writer : writers) {
+      transaction.hset(
+          KeyList.formatReplayedKey(writer.getKeySpace()).getBytes(UTF_8),
+          formatTag(writer).getBytes(UTF_8),
+          CommitScript.packValues(exclusiveCountsKeys));
+    }
+  }
+
+  private static List<String> readExclusiveCountsKeys(
+      Jedis client, KeySpace keySpace, List<RecordedWriter> cleared) throws IOException {
+    Set<String> clearedKeys = new HashSet<>();
+    Set<String> otherKeys = new HashSet<>();
+    for (RecordedWriter writer : RecordedWriter.readWriters(client, keySpace)) {
+      if (cleared.contains(writer)) {
+        clearedKeys.addAll(CountLayouts.readCountsKeys(client, writer));
+      } else if (client.hstrlen(KeyList.formatReplayedKey(keySpace), formatTag(writer)) == 0) {
+        otherKeys.addAll(CountLayouts.readCountsKeys(client, writer));
+      }
+    }
+    clearedKeys.removeAll(otherKeys);
+    return List.copyOf(clearedKeys);
+  }
+
+  private static ListedTags scanList(
+      Jedis client, KeySpace keySpace, List<String> tags, Consumer<String> stepListener) {
+    ListedTags found = new ListedTags(new HashSet<>(), new HashSet<>(), new HashSet<>());
+    List<Set<String>> groups = List.of(found.withoutField, found.deleted, found.existing);
+    List<String> pendingTags = new ArrayList<>(tags);
+    String cursor = ScanParams.SCAN_POINTER_START;
+    do {
+      stepListener.accept("scanning the list of keys with the prefix " + keySpace.prefix());
+      List<String> arguments = new ArrayList<>(List.of(cursor));
+      arguments.addAll(pendingTags);
+      List<?> page =
+          (List<?>)
+              Script.PROBE_KEYS.runScript(
+                  client,
+                  List.of(KeyList.formatListKey(keySpace)),
+                  Script.encodeStrings(arguments));
+      cursor = new String((byte[]) page.getFirst(), UTF_8);
+      for (int index = 0; index < groups.size(); index++) {
+        for (Object tag : (List<?>) page.get(index + 1)) {
+          groups.get(index).add(new String((byte[]) tag, UTF_8));
+        }
+      }
+      pendingTags.removeAll(found.existing);
+    } while (!cursor.equals(ScanParams.SCAN_POINTER_START) && !pendingTags.isEmpty());
+    return found;
+  }
+
+  private static List<String> listTags(List<RecordedWriter> writers) {
+    return writers.stream().map(ClearedWriters::formatTag).toList();
+  }
+
+  private static String formatTag(RecordedWriter writer) {
+    return KeyList.formatTag(writer.record().getSinkId());
+  }
+}
