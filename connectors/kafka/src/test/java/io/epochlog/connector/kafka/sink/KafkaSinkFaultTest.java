@@ -192,6 +192,9 @@ class KafkaSinkFaultTest {
       SinkDriver last = target.equals(withoutClaim) ? openDriver(target.createSink()) : first;
       last.addRow(0, 3, "c").commitRows();
     }
+    Target shared = createTarget();
+    commitTwoRows(shared);
+    commitRowThroughAnotherProgressTopic(shared);
     Target compacted = createTarget();
     Target withoutMarker = createTarget();
     commitTwoRows(withoutMarker);
@@ -219,6 +222,8 @@ class KafkaSinkFaultTest {
 
     assertThat(withoutClaim.topic.readRecords()).hasSize(3);
     assertClaimMissesLoss(withoutClaim, 3);
+    // Its batches equal those of withoutClaim, but the third record is another sink's.
+    assertThat(openDriver(shared.createSink()).getCommittedRowCount()).isEqualTo(2);
 
     logs.abortHangingTransaction(compacted.topic);
     compacted.topic.enableCompaction(Duration.ofDays(1));
@@ -440,6 +445,19 @@ class KafkaSinkFaultTest {
     steps.clear();
     driver.addRow(0, 1, "a").commitRows();
     assertThat(steps).isEmpty();
+  }
+
+  private void commitRowThroughAnotherProgressTopic(Target target) throws Exception {
+    ConnectorOptions options =
+        target.options.withOption("progress_topic", createTarget().progress.getName());
+    try (SinkDriver other =
+        new SinkDriver(
+            new KafkaSinkFactory().createSink(options, SinkContract.SCHEMA),
+            SinkContract.SCHEMA,
+            new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES))) {
+      other.claimVnodes();
+      other.addRow(0, 3, "c").commitRows();
+    }
   }
 
   private Target createTarget() throws Exception {
