@@ -208,6 +208,37 @@ class ServerFaultTest extends ValkeyFixture {
         });
   }
 
+  /** The hash then differs from the sink's last write, as it does after a restore. */
+  @Test
+  void continuesASumThatASinkOfRelease04HasChanged() throws Exception {
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 2).commitRows();
+    ConnectorOptions earlier = createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_4);
+    claimVnodes(
+            new SinkDriver(
+                new ValkeySinkFactory().createSink(earlier, SCHEMA),
+                SCHEMA,
+                new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES)))
+        .addRow(0, "a", -1)
+        .commitRows();
+
+    driver.addRow(0, "a", 2).commitRows();
+
+    assertThat(openClient().hget("card:a", "v0")).isEqualTo("3");
+  }
+
+  @Test
+  void continuesASumThatAnOperatorHasCorrected() throws Exception {
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 2).commitRows();
+    Jedis client = openClient();
+    client.hset("card:a", "v0", "1");
+
+    driver.addRow(0, "a", 2).commitRows();
+
+    assertThat(client.hget("card:a", "v0")).isEqualTo("3");
+  }
+
   @Test
   void writesNothingIfMemoryIsFull() throws Exception {
     assertAtomicFailure(
