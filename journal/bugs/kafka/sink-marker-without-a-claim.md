@@ -9,7 +9,7 @@
 | Not chosen | Reason |
 |---|---|
 | Refusing `--discard-undelivered` unless the fence succeeds, as for SQL | That option is mostly used when Kafka is gone. The command warns, and names `sink fence`. |
-| A repair during a pause | An operator pauses a sink so that nothing writes its target, as for a restore. |
+| A repair during a pause | An operator pauses a sink so that nothing writes its target, as for a restore. `sink pause` promises that the target is closed, and no promise bounds the delivery of a paused sink. The records stay in the open transaction, and the first claim after the pause ends it, also once Kafka has forgotten the id. |
 
 **Cost.** The removal of an unfinished sink waits for the sink's `timeout` if Kafka is unreachable. A claim makes one more fetch for each vnode range that it takes over. Not measured.
 

@@ -14,7 +14,7 @@
 
 **Forgotten ids.** Kafka forgets a transactional id after 7 days, and the check then passed. It now also takes the producer id from the batch of the last surviving progress record.
 
-**Limits.** If every record of a connection is lost and its id is forgotten, the target has committed batches of an unknown producer. So has a target that another application wrote 7 days ago, or another sink task whose records the cleaner has removed from the progress topic. A stop would refuse those after every long pause with a broker restart. Expected failure: `stopsAtALossWhoseEvidenceHasExpired`. Connections of 0.4.0 are not recognized.
+**Limits.** If every record of a connection is lost and its id is forgotten, the target has committed batches of an unknown producer. A stop at a producer that neither Kafka nor the progress topic knows was built and run on a real broker. It found the loss. It also stopped, with the same error and offset, an intact sink whose topic another sink had written through its own progress topic. That would follow every long pause with a broker restart on a shared topic, and the way on repeats records, so it was dropped. The test keeps both cases. Expected failure: `stopsAtALossWhoseEvidenceHasExpired`. Connections of 0.4.0 are not recognized.
 
 **Cost.** One more `ListOffsets` call and 12 bytes for each partition in each commit. After a change of leader, a claim reads what others have written since its last commit; an idle connection therefore commits again after 100,000 offsets. Not measured.
 
