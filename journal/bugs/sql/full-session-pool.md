@@ -14,4 +14,4 @@
 
 **Test.** `PostgresSessionTest.stopsLoggingInWhileTheSessionPoolIsFull` and `limitsTheQuotaToTheSizeOfASessionPool`. The latter used to expect the size from the first connection, which no client can know; it now fills the pool first.
 
-**Open.** Another independent model tester gave three sinks a pool of 2, and two delivered nothing until the third had finished. A sink reports a quota only through a connection, so one that has none gets no share, and the first claim of a keyed sink needs two sessions. No fix was tried. The expected failure is `PostgresSessionTest.startsAKeyedSinkThroughAPoolOfOneSession`.
+**Open.** Another independent model tester gave three sinks a pool of 2, and two delivered nothing until the third had finished. A sink reports a quota only through a connection, so one that has none gets no share. No fix was tried. The expected failure `PostgresSessionTest.startsASecondSinkThroughAPoolOfOneSession` shows only the connector's part. A [keyed sink's second session](keyed-sink-needs-two-sessions.md) is fixed.

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -29,6 +30,10 @@ record SqlShardRegistry(
     KnownSinks knownSinks,
     boolean createsTables)
     implements ShardListCheck.Registry, ShardListCheck.SinkProgress {
+  private interface ShardAction<T> {
+    T applyToLocation(TargetLocation location) throws SQLException;
+  }
+
   @Override
   public boolean hasCompleteRegistration() throws SinkException {
     TableName progressTable = ownLocation.progressTable();
@@ -48,50 +53,60 @@ record SqlShardRegistry(
 
   @Override
   public boolean hasProgress(int shardIndex) throws SinkException {
-    try (Connection connection = session.getShardReader().openConnection(shardIndex).orElse(null)) {
-      return connection != null
-          && TargetLocation.resolveLocation(session.getShardReader(), connection, options)
-              .hasProgress(claim);
-    } catch (SQLException e) {
-      throw createShardError(shardIndex, e);
-    }
+    return applyToShard(shardIndex, /* createsDatabase= */ false, shard -> shard.hasProgress(claim))
+        .orElse(false);
   }
 
   @Override
   public void writeRegistration(WriterRecord record, boolean isComplete) throws SinkException {
     int shardIndex = record.getShardIndex();
-    try (Connection connection =
-        createsTables
-            ? session.getShardReader().openOrCreateDatabase(shardIndex)
-            : session
-                .getShardReader()
-                .openConnection(shardIndex)
-                .orElseThrow(() -> new SQLException("its database is missing"))) {
-      TargetLocation location =
-          TargetLocation.resolveLocation(session.getShardReader(), connection, options);
-      if (createsTables && !location.hasTable(location.progressTable())) {
-        createProgressTable(location);
-      }
-      new WriterRows(connection, location.progressTable())
-          .writeRegistration(
-              record.toBuilder()
-                  .setSchemaName(Strings.nullToEmpty(location.table().schema()))
-                  .setTableName(location.table().name())
-                  .build(),
-              isComplete);
-    } catch (SQLException e) {
-      throw createShardError(shardIndex, e);
+    ShardAction<Boolean> write =
+        location -> {
+          if (createsTables && !location.hasTable(location.progressTable())) {
+            createProgressTable(location);
+          }
+          new WriterRows(location.connection(), location.progressTable())
+              .writeRegistration(
+                  record.toBuilder()
+                      .setSchemaName(Strings.nullToEmpty(location.table().schema()))
+                      .setTableName(location.table().name())
+                      .build(),
+                  isComplete);
+          return true;
+        };
+    if (applyToShard(shardIndex, createsTables, write).isEmpty()) {
+      throw createShardError(shardIndex, new SQLException("its database is missing"));
     }
   }
 
   @Override
   public ShardWriters readWriters(int shardIndex) throws SinkException {
-    try (Connection connection = session.getShardReader().openConnection(shardIndex).orElse(null)) {
-      return connection == null
-          ? new ShardWriters(Set.of(), List.of())
-          : readLocation(
-              TargetLocation.resolveLocation(session.getShardReader(), connection, options),
-              knownSinks);
+    return applyToShard(
+            shardIndex, /* createsDatabase= */ false, shard -> readLocation(shard, knownSinks))
+        .orElse(new ShardWriters(Set.of(), List.of()));
+  }
+
+  /**
+   * Returns nothing if the shard's database is missing. The claim's shard gets no second
+   * connection, because a pooler may have no session for it.
+   */
+  private <T> Optional<T> applyToShard(
+      int shardIndex, boolean createsDatabase, ShardAction<T> action) throws SinkException {
+    ShardReader reader = session.getShardReader();
+    try {
+      if (shardIndex == claim.shardIndex()) {
+        return Optional.of(action.applyToLocation(ownLocation));
+      }
+      try (Connection connection =
+          createsDatabase
+              ? reader.openOrCreateDatabase(shardIndex)
+              : reader.openConnection(shardIndex).orElse(null)) {
+        return connection == null
+            ? Optional.empty()
+            : Optional.of(
+                action.applyToLocation(
+                    TargetLocation.resolveLocation(reader, connection, options)));
+      }
     } catch (SQLException e) {
       throw createShardError(shardIndex, e);
     }
