@@ -1,9 +1,15 @@
-# A replacement confuses a sum of zero with null in a SQL table (open)
+# A replacement confused a sum of zero with null in a SQL table
 
 **Found by** an independent model tester of the connectors, in Valkey; a model developer then read the same fault in the SQL sinks.
 
-**Cause.** A sum's counts are selected columns if the query has them, and otherwise internal ones. A replacement that added or removed `count(v)` or `count(*)` switches to columns that start at zero in the existing groups.
+**Cause.** A sum's counts are selected columns if the query has them, and otherwise internal ones. A replacement that added or removed `count(v)` or `count(*)`, or renamed the sum, switched to columns that started at zero in the existing groups.
 
-**Failed attempt.** 65f0468f planned each sum of a replacement with the count columns of the predecessor's sum of that name. That fixed the case, but an independent model tester showed two new wrong results, so it was reverted. After a rename of the count's column in the table, the sink added the former name again, starting at zero. And a Valkey sink, which totals all locations of a count, skipped a selected one. The plan cannot show which columns the table has, so a fix belongs in the sink's claim. That was not built.
+**Failed attempt.** 65f0468f planned each sum of a replacement with the count columns of the predecessor's sum of that name. That fixed the case, but an independent model tester showed two new wrong results, so it was reverted. After a rename of the count's column in the table, the sink added the former name again, starting at zero. And a Valkey sink, which totals all locations of a count, skipped a selected one. The plan cannot show which columns the table has.
 
-**Test.** The expected failure `QueryOperationsIT.keepsASumOfZeroAfterAReplacementThatSelectsNoCount`.
+**Fix.** Until a sink has committed, `SumCountCheck` compares its query with that of the table's last writer, and with the table's columns. If a count has moved, the claim stops until the former column is renamed. A sink that stopped there has committed nothing, so its own replacement is compared with the same writer.
+
+Copying the counts, or comparing the two columns, was not built: either reads the whole table within a claim's 3 s. A rename reads no row, and leaves no outdated column for a later query.
+
+**Cost.** Such a replacement needs one `ALTER TABLE`. If the user has dropped the former column, only the user can fill the new one. A sink that has already committed is not checked.
+
+**Tests.** `SqlGroupingContract.stopsAReplacementUntilItsTableHasTheCountsOfASum`, `stopsAReplacementWhileItsTableHasTwoColumnsForACount` and `stopsAReplacementWhoseFormerCountWasDropped` failed before the fix. `continuesAReplacementThatLosesNoCount` has the accepted cases, and `QueryOperationsIT.keepsASumOfZeroAfterAReplacementThatSelectsNoCount` runs the statement in the error.

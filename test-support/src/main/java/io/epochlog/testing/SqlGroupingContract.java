@@ -6,6 +6,7 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.KeyOrderRule;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.Generation;
@@ -131,6 +132,165 @@ public abstract class SqlGroupingContract {
     ExpectedFailure.assertFailsWith(
         "but was: \"0.5 second\"",
         () -> assertThat(group.replace("0.50", "0.5")).isEqualTo("0.5 first"));
+  }
+
+  /** Each query lists its sum, its row count and its value count. */
+  @ParameterizedTest
+  @CsvSource({
+    "s _row_count n, s _row_count _count_s, '', n, _count_s",
+    "s r _count_s, s _row_count _count_s, '', r, _row_count",
+    "s _row_count _count_s, t _row_count _count_t, RENAME COLUMN s TO t, _count_s, _count_t"
+  })
+  void stopsAReplacementUntilItsTableHasTheCountsOfASum(
+      String former, String next, String alteration, String formerName, String nextName)
+      throws Exception {
+    FakeCatalog.FakeJob job = submitCountedSum(former);
+    alterTable(alteration);
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    String remedy = "RENAME COLUMN \"%s\" TO \"%s\"".formatted(formerName, nextName);
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains(remedy);
+    // The stopped sink has written no count, so its successor is compared with the first one.
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains(remedy);
+    alterTable(remedy);
+
+    commitSum(job, next, null);
+    assertThat(readSum(next)).isEqualTo("0 2 1");
+  }
+
+  @Test
+  void stopsAReplacementWhileItsTableHasTwoColumnsForACount() throws Exception {
+    String next = "s _row_count n";
+    FakeCatalog.FakeJob job = submitCountedSum("s _row_count _count_s");
+    alterTable("ADD COLUMN n bigint DEFAULT 0");
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains("drop the other");
+    alterTable("DROP COLUMN n");
+    alterTable("RENAME COLUMN _count_s TO n");
+
+    commitSum(job, next, null);
+    assertThat(readSum(next)).isEqualTo("0 2 1");
+  }
+
+  @Test
+  void stopsAReplacementWhoseFormerCountWasDropped() throws Exception {
+    String next = "s _row_count _count_s";
+    FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");
+    alterTable("DROP COLUMN n");
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains("Add \"_count_s\"");
+    alterTable("ADD COLUMN _count_s bigint DEFAULT 1");
+
+    commitSum(job, next, null);
+    assertThat(readSum(next)).isEqualTo("0 2 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s _row_count n, '', 0 2 1",
+    "s _row_count m, RENAME COLUMN n TO m, 0 2 1",
+    "t _row_count n, RENAME COLUMN s TO t, 0 2 1",
+    "t _row_count _count_t, ADD COLUMN t numeric, null 2 0"
+  })
+  void continuesAReplacementThatLosesNoCount(String next, String alteration, String expected)
+      throws Exception {
+    FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");
+    alterTable(alteration);
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    commitSum(job, next, null);
+
+    assertThat(readSum(next)).isEqualTo(expected);
+  }
+
+  @Test
+  void continuesAReplacementWithOtherCountsInAnEmptiedTable() throws Exception {
+    String next = "s _row_count _count_s";
+    FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");
+    executeUpdate("DELETE FROM events");
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    commitSum(job, next, 0L);
+    commitSum(job, next, null);
+
+    assertThat(readSum(next)).isEqualTo("0 2 1");
+  }
+
+  /** Submits a job whose only group has the value 0. */
+  private FakeCatalog.FakeJob submitCountedSum(String names) throws SinkException {
+    FakeCatalog.FakeJob job =
+        new FakeCatalog().submitJob(createSumSchema(names), "a").addSink(createSumOptions(names));
+    commitSum(job, names, 0L);
+    return job;
+  }
+
+  private void commitSum(FakeCatalog.FakeJob job, String names, @Nullable Long value)
+      throws SinkException {
+    ConnectorOptions options = createSumOptions(names);
+    Schema schema = createSumSchema(names);
+    try (SinkDriver driver =
+        new SinkDriver(
+            ConnectorRegistry.load().getSinkFactory(options.getType()).createSink(options, schema),
+            schema,
+            job.createClaim(0, new VnodeRange(0, 1)))) {
+      driver.claimVnodes();
+      driver.addRow(0, "a", value, 1L, value == null ? 0L : 1L).commitRows();
+    }
+  }
+
+  private static Schema createSumSchema(String names) {
+    return SinkContract.createSchema(
+        ("id string," + names.replace(" ", " int64,") + " int64").split(","));
+  }
+
+  private ConnectorOptions createSumOptions(String names) {
+    List<String> columnNames = List.of(names.split(" "));
+    QueryPlan.Builder plan = QueryPlan.newBuilder();
+    plan.getGroupingBuilder().setAcceptsRetractions(true);
+    plan.addColumnsBuilder().setName("id");
+    plan.addColumnsBuilder()
+        .setName(columnNames.getFirst())
+        .setAggregate(Aggregate.SUM)
+        .getSumCountsBuilder()
+        .setRowCountIndex(2)
+        .setValueCountIndex(3);
+    for (String name : columnNames.subList(1, 3)) {
+      plan.addColumnsBuilder()
+          .setName(name)
+          .setAggregate(Aggregate.COUNT)
+          .setInternal(name.startsWith("_"));
+    }
+    return getConnectionOptions().withOption("table", "events").withQuery(plan.build());
+  }
+
+  private void alterTable(String alteration) throws SQLException {
+    if (!alteration.isEmpty()) {
+      executeUpdate("ALTER TABLE events " + alteration);
+    }
+  }
+
+  private void executeUpdate(String sql) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.executeUpdate(sql);
+    }
+  }
+
+  private String readSum(String names) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement();
+        ResultSet rows =
+            statement.executeQuery("SELECT " + names.replace(" ", ", ") + " FROM events")) {
+      assertThat(rows.next()).isTrue();
+      return rows.getString(1) + " " + rows.getString(2) + " " + rows.getString(3);
+    }
   }
 
   private void commitRetraction(double value, String note) throws SinkException {

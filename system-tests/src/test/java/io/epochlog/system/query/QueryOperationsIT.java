@@ -8,7 +8,6 @@ import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.system.IcebergTable;
 import io.epochlog.system.TestCluster;
 import io.epochlog.system.query.QueryOracle.LogRow;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.PostgresServer;
@@ -123,12 +122,13 @@ class QueryOperationsIT {
           List.of(createRow(Operation.INSERT, "a", null), createRow(Operation.INSERT, "b", null)));
     }
 
+    String stop = waitForSink("sums", sink -> sink.getState().equals("stopped")).getLastError();
+    postgres.executeSql(stop.substring(stop.indexOf("ALTER TABLE")));
+
     Awaitility.await()
         .atMost(TIMEOUT)
         .until(() -> queryRows("card, _row_count", "sums").equals(List.of("(a,2)", "(b,1)")));
-    List<String> sums = queryRows("card, sum", "sums");
-    ExpectedFailure.assertFailsWith(
-        "(a,)", () -> assertThat(sums).containsExactly("(a,0)", "(b,)"));
+    assertThat(queryRows("card, sum", "sums")).containsExactly("(a,0)", "(b,)");
   }
 
   @Test

@@ -5,6 +5,8 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobRecord;
@@ -38,6 +40,13 @@ final class KnownSinks {
 
   private KnownSinks(SqlSinkOptions options) {
     this.options = options;
+  }
+
+  /** Reads the cluster's catalog, unless the feature level is too low for that. */
+  static KnownSinks fetchSinks(SinkClaim claim, SqlSinkOptions options) throws SinkException {
+    return OwnershipChecks.isRecording(claim)
+        ? fromCatalog(claim.ownershipContext().get().catalog().listJobs(), options)
+        : fromClaim(claim, options);
   }
 
   /** Returns the sinks of the cluster's catalog. */

@@ -116,6 +116,7 @@ public final class SqlSinkConnection implements SinkConnection {
       }
       ownership = new TableOwnership(session, location, options, claim);
       ownership.acquireTable(start, hasRecordedStore);
+      new SumCountCheck(location, options, claim).checkCounts();
       ProgressStore store = prepareTables(connection, catalog, names.target(), names.progress());
       List<VnodeProgress> stored = store.claimVnodes(start, getSubmittedColumnCount());
       inherited.supersedeProgress(store);

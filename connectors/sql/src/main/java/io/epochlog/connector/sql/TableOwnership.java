@@ -586,8 +586,6 @@ final class TableOwnership {
   }
 
   private KnownSinks fetchKnownSinks() throws SinkException {
-    return OwnershipChecks.isRecording(claim)
-        ? KnownSinks.fromCatalog(claim.ownershipContext().get().catalog().listJobs(), options)
-        : KnownSinks.fromClaim(claim, options);
+    return KnownSinks.fetchSinks(claim, options);
   }
 }
