@@ -17,7 +17,7 @@ public interface ChangeWriting {
   /**
    * Returns whether other transactions wait for the locks of this connection's. A transaction of
    * changes then waits for the rate limit before it begins, and not between its writes. Called
-   * after the claim.
+   * after the claim, and periodically between transactions.
    */
   default boolean hasLockConflicts() throws SinkException {
     return false;

@@ -150,7 +150,7 @@ final class SinkCaller {
           SinkConnection current = Objects.requireNonNull(connection);
           Optional<StoreState> state = StoreState.readState(current);
           if (state.isPresent()) {
-            sink.getUsage().setQuota(Objects.requireNonNull(current.readConnectionQuota()));
+            sink.readLimits(current);
             return state.get();
           }
           closeOnce();

@@ -118,7 +118,9 @@ final class TaskSink {
     return combiningRule;
   }
 
-  /** Returns what the last claim has found. See {@link SinkConnection#hasLockConflicts}. */
+  /**
+   * Returns what the last claim or check has found. See {@link SinkConnection#hasLockConflicts}.
+   */
   boolean hasLockConflicts() {
     return hasLockConflicts;
   }
@@ -259,8 +261,7 @@ final class TaskSink {
     areCommitsSettled =
         !(connection instanceof CoordinatedConnection)
             && progress.stream().noneMatch(VnodeProgress::isMissing);
-    usage.setQuota(Objects.requireNonNull(connection.readConnectionQuota()));
-    hasLockConflicts = connection.hasLockConflicts();
+    readLimits(connection);
     if (connection.requiresEveryRow()) {
       combiningRule = Optional.empty();
     }
@@ -271,6 +272,12 @@ final class TaskSink {
         progress.stream().anyMatch(VnodeProgress::isMissing) && connection.hasRowsWithoutProgress(),
         connection.isFailoverSuspected(),
         connection.hasUnreachableHost());
+  }
+
+  /** Reads the connection quota and the lock conflicts. Called on the executor. */
+  void readLimits(SinkConnection connection) throws SinkException {
+    usage.setQuota(Objects.requireNonNull(connection.readConnectionQuota()));
+    hasLockConflicts = connection.hasLockConflicts();
   }
 
   /**

@@ -24,4 +24,25 @@ class LockConflictTest extends SinkTaskFixture {
 
     assertThat(sink.writtenChangeCount).isGreaterThan(2000);
   }
+
+  @Test
+  void pacesItsWritesAgainAfterTheConflictsHaveEnded() {
+    server.sinkTaskResponse.setRowsPerSecond(100);
+    sink.combining = true;
+    sink.hasLockConflicts = true;
+    log.keyCount = 1_000_000;
+    startSinkTask();
+    cluster.runFor(Duration.ofSeconds(10));
+    sink.hasLockConflicts = false;
+    cluster.runFor(Duration.ofMinutes(1));
+
+    log.commitEpochs(20, 50);
+    for (int second = 0; second < 30; second++) {
+      long previousCount = sink.writtenChangeCount;
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(sink.writtenChangeCount - previousCount).isLessThanOrEqualTo(120);
+    }
+
+    assertThat(sink.writtenChangeCount).isGreaterThan(2000);
+  }
 }

@@ -6,7 +6,6 @@ import io.epochlog.core.id.SinkId;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serializes a sink's transactions on one shard after one of them has deadlocked, as they do if
@@ -25,11 +24,36 @@ final class TransactionLock {
   /** The first key of the advisory locks on target tables: "eplg" in ASCII. */
   private static final int TABLE_LOCK_CLASS = 0x65706c67;
 
-  private long deadlockNanos;
-  private @Nullable Long rowLockTimeoutNanos;
+  /** The time after a conflict, which grows if the conflict recurs. */
+  private static final class ConflictPeriod {
+    private long startNanos;
 
-  /** How long the flag is held after the last deadlock, or 0 before the first. */
-  private long periodNanos;
+    /** Is 0 before the first conflict. */
+    private long durationNanos;
+
+    void recordConflict() {
+      long nowNanos = System.nanoTime();
+      boolean isRepeated = hasStarted() && nowNanos - startNanos < 2 * durationNanos;
+      durationNanos =
+          isRepeated
+              ? Math.min(PERIOD_GROWTH_FACTOR * durationNanos, MAX_PERIOD_NANOS)
+              : MIN_PERIOD_NANOS;
+      startNanos = nowNanos;
+    }
+
+    boolean hasStarted() {
+      return durationNanos > 0;
+    }
+
+    boolean isActive() {
+      return hasStarted() && System.nanoTime() - startNanos < durationNanos;
+    }
+  }
+
+  /** The flag is held during this period. */
+  private final ConflictPeriod deadlockPeriod = new ConflictPeriod();
+
+  private final ConflictPeriod rowLockTimeoutPeriod = new ConflictPeriod();
 
   /**
    * Returns the expression that serializes the transactions of all sinks whose groups in {@code
@@ -42,17 +66,14 @@ final class TransactionLock {
   }
 
   synchronized void recordDeadlock() {
-    long nowNanos = System.nanoTime();
-    boolean isRepeated = periodNanos > 0 && nowNanos - deadlockNanos < 2 * periodNanos;
-    periodNanos =
-        isRepeated
-            ? Math.min(PERIOD_GROWTH_FACTOR * periodNanos, MAX_PERIOD_NANOS)
-            : MIN_PERIOD_NANOS;
-    deadlockNanos = nowNanos;
+    deadlockPeriod.recordConflict();
   }
 
+  /** The retries behind one long transaction of another client do not extend the period. */
   synchronized void recordRowLockTimeout() {
-    rowLockTimeoutNanos = System.nanoTime();
+    if (!rowLockTimeoutPeriod.isActive()) {
+      rowLockTimeoutPeriod.recordConflict();
+    }
   }
 
   /**
@@ -66,11 +87,11 @@ final class TransactionLock {
   /** Returns the expressions that the next transaction selects before it writes rows. */
   synchronized String buildLockCalls(SinkId sinkId) {
     long lockKey = sinkId.value().getLeastSignificantBits();
-    if (isSerializing()) {
+    if (deadlockPeriod.isActive()) {
       return "pg_try_advisory_lock(%d), pg_advisory_xact_lock(%d)"
           .formatted(getFlagKey(sinkId), lockKey);
     }
-    return (periodNanos > 0 ? "pg_advisory_unlock_all(), " : "")
+    return (deadlockPeriod.hasStarted() ? "pg_advisory_unlock_all(), " : "")
         + """
         CASE WHEN %1$s
           THEN pg_advisory_xact_lock_shared(%2$d) ELSE pg_advisory_xact_lock(%2$d) END
@@ -79,13 +100,7 @@ final class TransactionLock {
   }
 
   private synchronized boolean hasOwnConflicts() {
-    return isSerializing()
-        || (rowLockTimeoutNanos != null
-            && System.nanoTime() - rowLockTimeoutNanos < MIN_PERIOD_NANOS);
-  }
-
-  private synchronized boolean isSerializing() {
-    return periodNanos > 0 && System.nanoTime() - deadlockNanos < periodNanos;
+    return deadlockPeriod.isActive() || rowLockTimeoutPeriod.isActive();
   }
 
   private static String buildFreeFlagCondition(SinkId sinkId) {
