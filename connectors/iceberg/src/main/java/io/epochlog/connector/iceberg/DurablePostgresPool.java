@@ -2,6 +2,7 @@ package io.epochlog.connector.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.connector.postgres.PostgresConnections;
 import io.epochlog.connector.postgres.PrimaryConnector;
 import io.epochlog.connector.postgres.PrimaryConnector.HostState;
 import io.epochlog.connector.sql.Statements;
@@ -34,13 +35,6 @@ final class DurablePostgresPool extends JdbcClientPool {
       FROM pg_settings WHERE name = 'synchronous_commit'
       """;
 
-  /** Otherwise an aborted commit that waits for a lock still succeeds once the lock is free. */
-  private static final String CONNECTION_CHECK_SQL =
-      """
-      SELECT set_config(name, '100', false)
-      FROM pg_settings WHERE name = 'client_connection_check_interval'
-      """;
-
   private final PrimaryConnector connector;
   private final AtomicReference<HostState> hostState;
 
@@ -60,7 +54,7 @@ final class DurablePostgresPool extends JdbcClientPool {
   protected Connection newClient() {
     try {
       Connection connection = connector.openConnection();
-      enableConnectionCheck(connection);
+      PostgresConnections.enableConnectionCheck(connection);
       return connection;
     } catch (SQLException e) {
       throw new UncheckedSQLException(e, "cannot connect to the catalog");
@@ -82,13 +76,5 @@ final class DurablePostgresPool extends JdbcClientPool {
           return action.run(connection);
         },
         retry);
-  }
-
-  private static void enableConnectionCheck(Connection connection) {
-    try {
-      Statements.queryRows(connection, CONNECTION_CHECK_SQL, _ -> true);
-    } catch (SQLException _) {
-      // A server on Windows refuses it. A broken connection fails its first action.
-    }
   }
 }

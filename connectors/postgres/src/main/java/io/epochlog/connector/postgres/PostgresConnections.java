@@ -180,4 +180,22 @@ public final class PostgresConnections {
       throw tls.explainFailure(failure);
     }
   }
+
+  /**
+   * Makes a server of version 14 or later end a running statement within 100 ms after its client
+   * has disconnected. Otherwise an aborted statement keeps its locks, and may still commit.
+   */
+  public static void enableConnectionCheck(Connection connection) throws SQLException {
+    try {
+      Statements.queryRows(
+          connection,
+          "SELECT set_config(name, '100', false) FROM pg_settings WHERE name = 'client_connection_check_interval'",
+          _ -> true);
+    } catch (SQLException e) {
+      // A server on Windows refuses the setting.
+      if (connection.isClosed()) {
+        throw e;
+      }
+    }
+  }
 }

@@ -550,6 +550,7 @@ final class PostgresSession implements SqlSession {
                 Long.toString(lockTimeoutMillis))
             .getFirst();
     name.evictPredecessors(requireNonNull(server), isPooled, getLocation());
+    PostgresConnections.enableConnectionCheck(opened);
   }
 
   private String describeError(SQLException error) {

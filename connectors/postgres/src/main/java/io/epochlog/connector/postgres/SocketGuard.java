@@ -47,6 +47,8 @@ final class SocketGuard {
     }
     try (TrackedSocket closing = socket) {
       hadUnreadInput = closing.isWriting() && closing.getInputStream().available() > 0;
+      // A FIN would queue behind the unsent bytes, which a busy server does not read.
+      closing.setSoLinger(true, 0);
     } catch (IOException e) {
       LOG.debug("closing {} failed", socket, e);
     }

@@ -23,6 +23,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -56,6 +60,50 @@ final class PostgresSessionTest extends PostgresFixture {
     }
     assertThat(queryColumn(server, "SELECT setting FROM events"))
         .containsExactly("on", "remote_apply");
+  }
+
+  /** With many rows, the socket still has unsent bytes at the abort. */
+  @ParameterizedTest
+  @CsvSource({"false,1", "true,1", "false,1000000"})
+  void endsASlowStatementAtAnAbort(boolean isPooled, int rowCount, @TempDir Path directory)
+      throws Exception {
+    server.executeSql(
+        """
+        CREATE TABLE events (id bigint);
+        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(3600); RETURN NEW; END';
+        CREATE TRIGGER delay_row BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION delay_row()
+        """);
+    int port =
+        isPooled
+            ? closeAfterTest(new PgBouncer(directory, server, "pool_mode = session")).getPort()
+            : server.getPort();
+    SinkDriver driver = openDriver(createOptions(port).withOption("buffer_size", "64MiB"), 1);
+    IntStream.range(0, rowCount).forEach(id -> driver.addRow(0, id));
+    String sleepingSql = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      Future<?> commit = executor.submit(() -> assertThatThrownBy(driver::commitRows));
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !queryColumn(server, sleepingSql).isEmpty());
+
+      driver.getConnection().abort();
+      commit.get();
+    }
+
+    server.executeSql("BEGIN; SET LOCAL lock_timeout = '30s'; LOCK events; COMMIT");
+  }
+
+  @Test
+  void endsAFrozenTransactionAtAPause() throws Exception {
+    ConnectorOptions options = createOptions(server.getPort());
+    openDriver(options, 1).addRow(0, 1).writeRows();
+
+    createSink(options).prepareForRestore(0);
+
+    ExpectedFailure.assertFailsWith(
+        "lock timeout",
+        () -> server.executeSql("BEGIN; SET LOCAL lock_timeout = '1s'; LOCK events; COMMIT"));
   }
 
   @Test
@@ -224,7 +272,6 @@ final class PostgresSessionTest extends PostgresFixture {
     assertThat(queryColumn(server, "SELECT count(*) FROM events")).containsExactly("3");
   }
 
-  /** The first claim of a keyed sink registers it through a second connection. */
   @Test
   void startsAKeyedSinkThroughAPoolOfOneSession(@TempDir Path directory) throws Exception {
     PgBouncer pooler =
@@ -234,7 +281,32 @@ final class PostgresSessionTest extends PostgresFixture {
     SinkDriver driver =
         closeAfterTest(new FakeCatalog().submitJob(SCHEMA, "a").addSink(options).createDriver(0));
 
-    ExpectedFailure.assertFailsWith("registering the sink in shard 0", driver::claimVnodes);
+    driver.claimVnodes();
+    driver.addRow(0, 1).commitRows();
+
+    assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("1");
+  }
+
+  @Test
+  void startsASecondSinkThroughAPoolOfOneSession(@TempDir Path directory) throws Exception {
+    PgBouncer pooler =
+        closeAfterTest(
+            new PgBouncer(directory, server, "pool_mode = session", "default_pool_size = 1"));
+    ConnectorOptions options = createOptions(pooler.getPort());
+    openDriver(options, 1);
+    FakeCatalog.FakeJob other =
+        new FakeCatalog()
+            .submitJob(SCHEMA, "a")
+            .addSink(options.withOption("table", "other").withOption("timeout", "1s"));
+
+    // The first claim only times out.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInSameThread()
+        .untilAsserted(
+            () ->
+                ExpectedFailure.assertFailsWith(
+                    "no free server session", closeAfterTest(other.createDriver(0))::claimVnodes));
   }
 
   @Test
