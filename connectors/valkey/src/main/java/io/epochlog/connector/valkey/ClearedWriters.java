@@ -18,7 +18,8 @@ import redis.clients.jedis.params.ScanParams;
  * The replayed writers of those jobs of which no listed field remains. Their internal counts are
  * obsolete, also for a null sum, which has no field to delete.
  *
- * @param exclusiveCountsKeys the hashes of counts that no other writer has used
+ * @param exclusiveCountsKeys the hashes of counts that no present sink uses, and no ended one with
+ *     fields
  */
 record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCountsKeys) {
   static final ClearedWriters NONE = new ClearedWriters(List.of(), List.of());
@@ -41,7 +42,9 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
       throws SinkException, IOException {
     List<RecordedWriter> candidates = new ArrayList<>();
     for (RecordedWriter writer : replayed) {
+      // A later sink has taken over the hashes of counts that an earlier mark names.
       if (writer.getKeySpace().equals(keySpace)
+          && client.hstrlen(KeyList.formatReplayedKey(keySpace), formatTag(writer)) == 0
           && !CountLayouts.readCountsKeys(client, writer).isEmpty()) {
         candidates.add(writer);
       }
@@ -64,7 +67,12 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
         cleared.add(writer);
       }
     }
-    return new ClearedWriters(cleared, readExclusiveCountsKeys(client, keySpace, cleared));
+    List<RecordedWriter> remaining = RecordedWriter.readWriters(client, keySpace);
+    remaining.removeIf(
+        writer -> replayed.contains(writer) && !tags.existing.contains(formatTag(writer)));
+    Set<String> exclusiveKeys = readCountsKeys(client, cleared);
+    exclusiveKeys.removeAll(readCountsKeys(client, remaining));
+    return new ClearedWriters(cleared, List.copyOf(exclusiveKeys));
   }
 
   /** {@code key-list.lua} resets the counts of each of their keys at its next row. */
@@ -77,19 +85,13 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
     }
   }
 
-  private static List<String> readExclusiveCountsKeys(
-      Jedis client, KeySpace keySpace, List<RecordedWriter> cleared) throws IOException {
-    Set<String> clearedKeys = new HashSet<>();
-    Set<String> otherKeys = new HashSet<>();
-    for (RecordedWriter writer : RecordedWriter.readWriters(client, keySpace)) {
-      if (cleared.contains(writer)) {
-        clearedKeys.addAll(CountLayouts.readCountsKeys(client, writer));
-      } else if (client.hstrlen(KeyList.formatReplayedKey(keySpace), formatTag(writer)) == 0) {
-        otherKeys.addAll(CountLayouts.readCountsKeys(client, writer));
-      }
+  private static Set<String> readCountsKeys(Jedis client, List<RecordedWriter> writers)
+      throws IOException {
+    Set<String> keys = new HashSet<>();
+    for (RecordedWriter writer : writers) {
+      keys.addAll(CountLayouts.readCountsKeys(client, writer));
     }
-    clearedKeys.removeAll(otherKeys);
-    return List.copyOf(clearedKeys);
+    return keys;
   }
 
   private static ListedTags scanList(

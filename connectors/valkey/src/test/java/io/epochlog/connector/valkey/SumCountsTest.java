@@ -1,9 +1,12 @@
 package io.epochlog.connector.valkey;
 
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
@@ -15,8 +18,11 @@ import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
 /** The counts that tell a sum of zero from null, across sinks, queries and deleted hashes. */
@@ -354,6 +361,90 @@ class SumCountsTest extends ValkeyFixture {
     driver.addRow(0, "a", 7, 1, 1).commitRows();
 
     assertThat(client.hget("card:a", "total")).isEqualTo("7");
+  }
+
+  /** Three jobs write their own sums to the same hashes, and are continued or loaded again. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void matchesAModelOfJobsThatShareHashes(int seed) throws Exception {
+    Random random = new Random(seed);
+    Jedis client = openClient();
+    List<ModelJob> jobs = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      jobs.add(new ModelJob("sum" + index, random.nextBoolean(), client));
+    }
+    for (int step = 0; step < 250; step++) {
+      ModelJob job = jobs.get(random.nextInt(jobs.size()));
+      if (job.submitted == null || random.nextInt(15) == 0) {
+        job.submitNextJob(job.submitted == null || random.nextBoolean(), random.nextBoolean());
+      } else {
+        job.changeAndCheckKey("k" + random.nextInt(4), random);
+      }
+    }
+  }
+
+  /** The successive jobs that write one sum, and their present values by key. */
+  private final class ModelJob {
+    private final String sumName;
+    private final String countName;
+    private final Jedis client;
+    private final ListMultimap<String, Optional<Integer>> values = ArrayListMultimap.create();
+    private FakeCatalog.@Nullable FakeJob submitted;
+    private @Nullable CountedSum writer;
+    private String splitId;
+
+    ModelJob(String sumName, boolean selectsCount, Jedis client) {
+      this.sumName = sumName;
+      this.client = client;
+      countName = (selectsCount ? "count_" : "_count_") + sumName;
+      splitId = sumName;
+    }
+
+    void submitNextJob(boolean reloads, boolean hasPermit) throws SinkException {
+      if (submitted != null) {
+        submitted.dropJob();
+      }
+      if (reloads) {
+        client.keys("card:*").forEach(key -> client.hdel(key, sumName, countName));
+        values.clear();
+      } else {
+        splitId += "+";
+      }
+      Schema schema = createKeyedSchema(1, "id", sumName, countName, "_row_count");
+      submitted =
+          catalog
+              .submitJob(schema, splitId)
+              .addSink(createSums(schema, "_row_count", _ -> countName));
+      if (reloads || hasPermit) {
+        submitted.allowReplay();
+      }
+      writer = new CountedSum(claimVnodes(submitted.createDriver(0)), false);
+      writer.addRow(Operation.INSERT, "constant", 1).driver.commitRows();
+    }
+
+    void changeAndCheckKey(String key, Random random) throws SinkException {
+      List<Optional<Integer>> rows = values.get(key);
+      boolean isDelete = !rows.isEmpty() && random.nextInt(3) > 0;
+      Optional<Integer> value =
+          isDelete
+              ? rows.remove(random.nextInt(rows.size()))
+              : Optional.of(random.nextInt(4)).filter(number -> number < 2);
+      if (!isDelete) {
+        rows.add(value);
+      }
+      requireNonNull(writer)
+          .addRow(isDelete ? Operation.DELETE : Operation.INSERT, key, value.orElse(null))
+          .driver
+          .commitRows();
+
+      Optional<Integer> expected =
+          rows.isEmpty()
+              ? Optional.of(0)
+              : rows.stream().flatMap(Optional::stream).reduce(Integer::sum);
+      assertThat(client.hget("card:" + key, sumName))
+          .as("%s of %s", sumName, rows)
+          .isEqualTo(expected.map(String::valueOf).orElse(null));
+    }
   }
 
   /** The driver of a sink with the columns {@code id} and {@code total}, and two counts. */
