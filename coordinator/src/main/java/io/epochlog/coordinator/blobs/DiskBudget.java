@@ -164,9 +164,7 @@ final class DiskBudget {
                     0,
                     Math.min(limits[job], usesReserves ? minimumBytes : Long.MAX_VALUE)
                         - used[job]));
-    long writeLevel =
-        findLevel(
-            usesReserves ? space.lastResortBytes() : space.writableBytes(), zeros, unused, false);
+    long writeLevel = findLevel(getWritableBytes(), zeros, unused, false);
     available = mapJobs(job -> Math.min(writeLevel, unused[job]));
   }
 
@@ -203,7 +201,7 @@ final class DiskBudget {
         limits[job],
         available[job],
         reserveBytes,
-        Math.min(reserveBytes, space.writableBytes() / 2));
+        Math.min(reserveBytes, getWritableBytes() / 2));
   }
 
   /**
@@ -224,6 +222,11 @@ final class DiskBudget {
                     Math.max(
                         shortfalls[job], Math.min(totalShortfall, computeBorrowedRetention(job)))))
         .toList();
+  }
+
+  /** Returns the space above the nodes' reserves or, once that is full, within them. */
+  private long getWritableBytes() {
+    return space.writableBytes() == 0 ? space.lastResortBytes() : space.writableBytes();
   }
 
   private boolean isWriting(int job) {

@@ -216,6 +216,19 @@ class DiskBudgetTest {
     assertThat(staging.overdraftBytes()).isEqualTo(400);
   }
 
+  /** The job has staged its rows under a higher limit, before a node was lost. */
+  @Test
+  void takesACommitReserveFromTheReservesOfFullNodes() {
+    DiskBudget.Allocation staging =
+        new DiskBudget(
+                new DiskSpace(CAPACITY_BYTES, CAPACITY_BYTES, MINIMUM_LIMIT_BYTES, 0, 0, 800, 0),
+                List.of(createUsage(Long.MAX_VALUE, CAPACITY_BYTES, 0), createStagingUsage(1500)))
+            .getAllocation(1);
+
+    assertThat(staging.availableBytes()).isZero();
+    assertThat(staging.overdraftBytes()).isEqualTo(staging.commitReserveBytes()).isPositive();
+  }
+
   @Test
   void keepsAShareThatCoversItsCapBesideAJobThatNeedsMore() {
     Usage sized = createUsage(5000, 0, 0);
