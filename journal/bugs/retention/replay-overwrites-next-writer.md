@@ -20,12 +20,14 @@ Three other designs were rejected. A stop of the replay alone does not restore t
 
 The first version ranked a sink whose record the backup lacks below all others. An independent model tester let the later sink leave the table too, and its replay was then overwritten. Such a record now follows those of the backup. If both are lost, nothing orders them, and the second replay stops. The test of that showed that a SQLite table loses a sink's id when the sink leaves it, so records are now matched by name too.
 
+That version let a replay pass a sink whose record the backup had kept. A model's review suspected two losses, and a test reproduced two. A sink has had the table before and after another, the backup has only its first period, and it replays first. The other sink then overwrote its rows, whether the backup lacked that sink's record or had one without a commit. The store looks the same if the first sink had the table only once, so both cases now stop: a kept record counts from its sink's replay.
+
 ## Cost
 
 One linearizable request to the coordinator before the first transaction of each SQL connection, from feature level 0.5, and one login if the other sink's progress is behind or unreadable. Each commit of a replay into a former table reads the writer records. Not timed.
 
-The records do not show whether two clusters share a key. So a keyed replay also stops beside a later sink of another cluster with other keys, until `sink adopt --allow-replay`.
+The records do not show whether two clusters share a key. So a keyed replay also stops beside a later sink of another cluster with other keys, until `sink adopt --allow-replay`. So does the second of two clusters that both replay into one table, even in the right order.
 
 ## Test
 
-`SqlValidRowContract.waitsForTheReplayOfASinkThatHasLeftTheTable`, `OptionHistoryTest.namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased`, `replayDoesNotWaitForASinkThatHasLeftTheTableLater` and `RewindAcrossChangesIT.laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt`. `FormerTableTest`, `SqlValidRowContract.ordersTheReplaysOfTwoClustersThatHaveBothLeftTheTable`, `SqlValidRowContract.stopsAReplayAfterTheRowsOfAnotherClustersSink` and `stopsAReplayThatALaterSinkHasTakenForThatOfAnotherDatabase`.
+`SqlValidRowContract.waitsForTheReplayOfASinkThatHasLeftTheTable`, `OptionHistoryTest.namesAFormerTableToItsLaterSinkUntilTheRowsAreReleased`, `replayDoesNotWaitForASinkThatHasLeftTheTableLater` and `RewindAcrossChangesIT.laterSinkOfATableWaitsForTheReplayOfTheSinkThatHasLeftIt`. `FormerTableTest`, `SqlValidRowContract.stopsAReplayAfterThatOfASinkThatHasReturnedToTheTable`, `SqlValidRowContract.ordersTheReplaysOfTwoClustersThatHaveBothLeftTheTable`, `SqlValidRowContract.stopsAReplayAfterTheRowsOfAnotherClustersSink` and `stopsAReplayThatALaterSinkHasTakenForThatOfAnotherDatabase`.

@@ -181,9 +181,14 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
 
     if (isOrderRight) {
       commitRow(first, 1, 2);
-      commitRow(second, 1, 3);
-    } else {
-      commitRow(second, 1, 3);
+    }
+    if (keepsFirstRecord) {
+      // The store is as if the first sink had returned to the table after the second.
+      assertFailure(REJECTED, () -> commitRow(second, 1, 3)).contains("--allow-replay");
+      second.allowReplay();
+    }
+    commitRow(second, 1, 3);
+    if (!isOrderRight) {
       executeSql("CREATE TABLE other (id bigint, version bigint, name text)");
       second.endReplay(createOptions("other"));
       claimTable(second);
@@ -193,6 +198,34 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
     }
 
     assertThat(queryText("SELECT version FROM events WHERE id = 1")).containsExactly("3");
+  }
+
+  /**
+   * The sink {@code returning} has had the table before and after the sink {@code other}, and the
+   * backup has only its first period. It may have the other sink's claim, without a commit.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAReplayAfterThatOfASinkThatHasReturnedToTheTable(boolean keepsOtherRecord)
+      throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob returning = new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert);
+    FakeJob other = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+    commitRow(returning, 1, 1);
+    if (keepsOtherRecord) {
+      claimTable(other);
+    }
+    executeSql("CREATE TABLE archive (id bigint, version bigint, name text)");
+    returning.leaveTable(createOptions("archive"), 2);
+    claimTable(returning);
+    returning.startReplay();
+    commitRow(returning, 1, 3);
+    other.leaveTable(createOptions("other"), 1);
+    other.startReplay();
+
+    assertFailure(REJECTED, () -> commitRow(other, 1, 2)).contains("--current-options");
+
+    assertThat(queryText("SELECT version FROM events")).containsExactly("3");
   }
 
   @Test

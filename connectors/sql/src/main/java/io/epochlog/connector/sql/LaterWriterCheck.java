@@ -100,9 +100,12 @@ record LaterWriterCheck(
     return claim.ownershipContext().filter(OwnershipContext::isReplayingFormerTable).isPresent();
   }
 
-  /** A lost record follows all that the store has kept, and has no known order with the others. */
+  /**
+   * A lost record has a negative rank, and no known order with the others. A kept one may be of an
+   * earlier period than the rows that its sink has replayed, so it counts from that replay.
+   */
   private static boolean mayBeLater(WriterRecord other, long ownRank) {
-    return ownRank < 0 ? !other.getKeptThroughLoss() : Math.abs(getRank(other)) > ownRank;
+    return (other.getKeptThroughLoss() ? other.getOrdinal() : Math.abs(getRank(other))) > ownRank;
   }
 
   private static long getRank(WriterRecord record) {
