@@ -29,3 +29,17 @@ directly after a restore have no stop yet.
 **Cost.** A command just after a restart may have to be repeated.
 
 **Test.** `SinkAdministrationTest.appliesTheFlagsOfARewindToNoShardThatHasNotAnsweredThisLeader`.
+
+## A shard failed just before or after the command
+
+**Found by** a model's review of that fix, as a suspicion. A scripted coordinator reproduced it.
+
+**Cause.** A worker that has stopped within the session timeout still counts as connected, and a shard can also fail after the command. The flags then stayed armed until it returned. No check at the time of the command can exclude that.
+
+**Fix.** The leader withdraws the flags from a shard of a sharded sink that has neither stopped nor followed the rewind, once its tasks are silent or cannot connect, no worker is left, the sink is paused, or the leader has changed. A shard that has stopped keeps them.
+
+**Rejected.** A second `RewindSink` without flags, which needs no feature level. It would let every shard rewind again, and use up the number of an operator's concurrent command. It was not built.
+
+**Cost.** One more command, so it needs feature level 0.5. It restarts the sink's tasks, and a shard that needed the flags stops and needs the command again. A restore between the command and the shard's next claim, without a failure that the leader sees, is still covered by the flags: it looks like a restore just before the command.
+
+**Tests.** `SinkAdministrationTest.withdrawsTheFlagsOfARewind*` and `keepsTheFlagsOfARewind*`. `withdrawsTheFlagsOfARewindBeforeTheFinalization` is an expected failure.

@@ -1,9 +1,11 @@
 package io.epochlog.coordinator;
 
+import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.sink.SinkClaims;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ClaimReport;
@@ -34,7 +36,7 @@ class SinkAdministrationTest {
           .build();
   private static final StoreIdentityMessage REPLACED = STORE.toBuilder().setProgressId("3").build();
 
-  private final ScriptedCoordinator coordinator =
+  private ScriptedCoordinator coordinator =
       new ScriptedCoordinator(job -> job, sink -> sink.setShardCount(2).setMaxConnections(1));
 
   @BeforeEach
@@ -89,6 +91,75 @@ class SinkAdministrationTest {
 
     assertThat(hasClaims(0)).isTrue();
     assertThat(hasClaims(1)).isTrue();
+  }
+
+  @Test
+  void withdrawsTheFlagsOfARewindFromAShardWhoseWorkerHasJustStopped() {
+    List.of("worker-0", "worker-1").forEach(coordinator::stopNode);
+
+    rewindSink(/* trustsTarget= */ true);
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    assertThat(hasClaims(0)).isTrue();
+    assertThat(hasClaims(1)).isTrue();
+  }
+
+  @Test
+  void withdrawsTheFlagsOfARewindBeforeTheFinalization() {
+    coordinator =
+        new ScriptedCoordinator(
+            FeatureLevel.V0_4, sink -> sink.setShardCount(2).setMaxConnections(1));
+    claimShards();
+    List.of("worker-0", "worker-1").forEach(coordinator::stopNode);
+
+    rewindSink(/* trustsTarget= */ true);
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    assertFailsWith("claims", () -> assertThat(hasClaims(1)).as("claims").isTrue());
+  }
+
+  @Test
+  void withdrawsTheFlagsOfARewindFromAShardThatFailsBeforeItsClaim() {
+    rewindSink(/* trustsTarget= */ true);
+    assertThat(claimShard(0, REPLACED)).isEmpty();
+
+    failConnection(1);
+
+    assertThat(claimShard(0, REPLACED)).isEmpty();
+    assertThat(claimShard(1, REPLACED)).contains("--trust-target");
+    rewindSink(/* trustsTarget= */ true);
+    assertThat(claimShard(1, REPLACED)).isEmpty();
+  }
+
+  @Test
+  void withdrawsTheFlagsOfARewindThatAnEarlierLeaderHasLeftPending() {
+    rewindSink(/* trustsTarget= */ true);
+
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(claimShard(1, REPLACED)).contains("--trust-target");
+  }
+
+  @Test
+  void keepsTheFlagsOfARewindForAShardThatHasStopped() {
+    assertThat(claimShard(0, REPLACED)).contains("--trust-target");
+    rewindSink(/* trustsTarget= */ true);
+
+    failConnection(0);
+    coordinator.restartLeadership();
+    coordinator.runFor(Duration.ofSeconds(2));
+
+    assertThat(claimShard(0, REPLACED)).isEmpty();
+  }
+
+  @Test
+  void keepsTheFlagsOfARewindForAShardWhoseClaimIsSlow() {
+    rewindSink(/* trustsTarget= */ true);
+
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    assertThat(claimShard(1, REPLACED)).isEmpty();
   }
 
   @Test
@@ -150,6 +221,22 @@ class SinkAdministrationTest {
     coordinator.call(removal);
 
     assertThat(coordinator.call(removal).hasEmpty()).isTrue();
+  }
+
+  /** Repeats the report, which each heartbeat of the scripted worker replaces. */
+  private void failConnection(int shardIndex) {
+    long generation = coordinator.getJob().getSinks(0).getGeneration();
+    for (int count = 0;
+        count < 10 && coordinator.getJob().getSinks(0).getGeneration() == generation;
+        count++) {
+      reportSinkTask(
+          shardIndex,
+          ReportSinkTaskRequest.newBuilder()
+              .setState(SinkTaskState.SINK_TASK_RETRYING)
+              .setConnectionFailed(true));
+      coordinator.runFor(Duration.ofMillis(20));
+    }
+    coordinator.runFor(Duration.ofSeconds(1));
   }
 
   private SinkClaims getClaims() {

@@ -74,6 +74,7 @@ public final class ReaderController {
   private final CommandQueue backgroundCommands;
   private final TruncationQueue truncations;
   private final ClaimRecorder claims;
+  private final RewindFlagWithdrawal flagWithdrawal;
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
   private final ReadBudgetScheduler readBudget;
@@ -112,6 +113,7 @@ public final class ReaderController {
     this.backgroundCommands = backgroundCommands;
     retention = new RetentionController(term, log, sink, backgroundCommands);
     claims = new ClaimRecorder(term, log, sink, new CommandQueue(term), retention);
+    flagWithdrawal = new RewindFlagWithdrawal(term, log, sink, backgroundCommands);
     this.readBudget = readBudget;
     this.locator = locator;
     scheduler =
@@ -148,6 +150,7 @@ public final class ReaderController {
           sinkTasksByWorker.keySet().stream().map(WorkerIdentity::getNodeId).toList());
     }
     List<AvailableWorker> available = workers.getAvailableWorkers(sink.getId().toString());
+    flagWithdrawal.advanceState(sinkTasks, !available.isEmpty());
     if (needsReaders
         && !sink.getSpec().getConsumer()
         && !commandInFlight

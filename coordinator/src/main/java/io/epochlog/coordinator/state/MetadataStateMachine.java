@@ -22,6 +22,7 @@ import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.proto.SnapshotHeader;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.proto.Truncate;
+import io.epochlog.coordinator.proto.WithdrawRewindFlags;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.state.external.Attempt;
 import io.epochlog.coordinator.state.external.ExternalLog;
@@ -199,6 +200,7 @@ public final class MetadataStateMachine {
               .getHistory()
               .recordCompletion(command.getRecordCompletion());
       case RECORD_CLAIM -> recordClaim(command.getRecordClaim());
+      case WITHDRAW_REWIND_FLAGS -> withdrawRewindFlags(command.getWithdrawRewindFlags());
       case TRUNCATE -> truncateLog(command.getTruncate());
       case ADVANCE_RETENTION -> advanceRetention(command.getAdvanceRetention());
       case ALLOCATE_BLOBS -> result.addAllBlobIds(allocateBlobs(command.getAllocateBlobs()));
@@ -280,6 +282,15 @@ public final class MetadataStateMachine {
   private void recordClaim(RecordClaim command) {
     LogState log = getLog(command.getLogId());
     getSink(log, command.getSinkId()).recordClaim(command, log, state.getFeatureLevel());
+  }
+
+  private void withdrawRewindFlags(WithdrawRewindFlags command) {
+    SinkState sink = getSink(getLog(command.getLogId()), command.getSinkId());
+    if (command.getRewindNumber() == sink.getClaims().getRewindCount()) {
+      sink.getClaims().withdrawFlags(command.getShardIndexesList());
+      // The assignments of the sink tasks omit the claims of trusted vnodes.
+      sink.getReaders().endGeneration();
+    }
   }
 
   private void advanceRetention(AdvanceRetention command) {

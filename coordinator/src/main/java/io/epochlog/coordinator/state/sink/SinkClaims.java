@@ -195,6 +195,31 @@ public final class SinkClaims {
         : RewindSinkRequest.getDefaultInstance();
   }
 
+  /** Returns whether {@code accept_gap} or {@code trust_target} applies to the next claim. */
+  public boolean hasPendingFlags(VnodeRange range) {
+    RewindSinkRequest rewind = getPendingRewind(range);
+    return rewind.getAcceptGap() || rewind.getTrustTarget();
+  }
+
+  /** Takes those flags from the vnodes of {@code shardIndexes} that have not used them. */
+  @StateMachineOnly
+  public void withdrawFlags(List<Integer> shardIndexes) {
+    lastRewind = lastRewind.toBuilder().addAllUnflaggedShardIndexes(shardIndexes).build();
+    for (int index : shardIndexes) {
+      VnodeRange shard = allVnodes.getPart(index, stores.size());
+      trusted.stream().filter(shard::contains).forEach(claimed::set);
+      trusted.clear(shard.start(), shard.end());
+    }
+  }
+
+  /** Follows the raise to feature level 0.5. Nothing has recorded the failovers before it. */
+  @StateMachineOnly
+  public void recordPossiblePromotions() {
+    if (isRewindRequested(allVnodes)) {
+      shardsPromotedSinceRewind.set(0, stores.size());
+    }
+  }
+
   /** Returns whether the pending rewind lets {@code range} return to a former primary. */
   boolean mayReturnToFormerPrimary(VnodeRange range) {
     return getPendingRewind(range).getTrustTarget()
@@ -303,7 +328,8 @@ public final class SinkClaims {
     stores.set(findShardIndex(range), store);
   }
 
-  int findShardIndex(VnodeRange range) {
+  /** Returns the index of the shard that holds {@code range}. */
+  public int findShardIndex(VnodeRange range) {
     int index = 0;
     while (!allVnodes.getPart(index, stores.size()).contains(range.start())) {
       index++;
