@@ -8,6 +8,8 @@
 
 **Fix.** From feature level 0.5, the state machine records the shards that have failed over since the last rewind. Their lower timelines are refused until the command is repeated. The flag still covers missing progress.
 
-**Cost.** One more field in a sink's record. Below level 0.5 the bug remains, as in 0.4.0.
+Below that level the leader remembers those shards instead, which needs no state because a refused claim is not replicated. A new leader, and the raise to 0.5, assume a failover after a pending rewind.
 
-**Test.** `ClaimReviewTest.trustsNoFormerPrimaryOfAFailoverThatFollowsTheRewind`; the expected failure `UnfinalizedIssuesTest.trustsNoFormerPrimaryOfAFailoverBeforeTheFinalization`.
+**Cost.** One more field in a sink's record. Below level 0.5, a return to a former primary needs the command again if the leader changes before the claim.
+
+**Test.** `ClaimReviewTest.trustsNoFormerPrimaryOfAFailoverThatFollowsTheRewind`; `FormerPrimaryTest`.

@@ -15,6 +15,7 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -27,6 +28,12 @@ final class ClaimRecorder {
   private final CommandQueue commands;
   private final RetentionController retention;
 
+  /**
+   * For each shard, the last rewind that a failover may have followed. Below feature level 0.5 the
+   * state does not record that, so a new leader assumes it of the rewind that it inherits.
+   */
+  private final long[] overtakenRewindNumbers;
+
   ClaimRecorder(
       Term term,
       LogState log,
@@ -38,6 +45,8 @@ final class ClaimRecorder {
     this.sink = sink;
     this.commands = commands;
     this.retention = retention;
+    overtakenRewindNumbers = new long[sink.getSpec().getShardCount()];
+    Arrays.fill(overtakenRewindNumbers, sink.getClaims().getRewindCount());
   }
 
   /** Returns the verdict on a claim, and fails if {@code vnodes} get another owner meanwhile. */
@@ -84,13 +93,22 @@ final class ClaimRecorder {
     if (!sink.getReaders().isOwner(generation.value(), vnodes)) {
       throw Term.createStaleCallerError(generation.value(), sink.getReaders().getGeneration());
     }
-    return new ClaimReview(log, sink, vnodes, claim);
+    boolean mayFollowPromotion =
+        !term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_5)
+            && overtakenRewindNumbers[sink.getClaims().findShardIndex(vnodes)]
+                == sink.getClaims().getRewindCount();
+    return new ClaimReview(log, sink, vnodes, claim, mayFollowPromotion);
   }
 
   private CompletableFuture<ClaimVerdict> recordClaim(
       Generation generation, VnodeRange vnodes, ClaimReport claim, ClaimReview review) {
     if (!review.changesState(term.getState().getFeatureLevel())) {
       return completedFuture(review.getVerdict());
+    }
+    if (review.isFailover()) {
+      // A later rewind that is applied first ends the generation, and so fences this claim.
+      overtakenRewindNumbers[sink.getClaims().findShardIndex(vnodes)] =
+          sink.getClaims().getRewindCount();
     }
     RecordClaim.Builder command =
         RecordClaim.newBuilder()

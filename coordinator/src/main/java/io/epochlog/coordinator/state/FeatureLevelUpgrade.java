@@ -37,6 +37,7 @@ final class FeatureLevelUpgrade {
           log.getSinks().forEach(SinkState::applyPendingAdoption);
         }
         log.getSinks().forEach(sink -> sink.recordExemptInput(log));
+        log.getSinks().forEach(sink -> sink.getClaims().recordPossiblePromotions());
         EncryptionChanges.limitPlaintextBlocks(log);
       }
       endGenerations(log);

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.NewSink;
+import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.testing.ExpectedFailure;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -21,27 +23,33 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
     return FeatureLevel.V0_3;
   }
 
+  /** The worker's connector requires key order, and the one that has checked the spec did not. */
   @Test
-  void trustsNoFormerPrimaryOfAFailoverBeforeTheFinalization() {
+  void appliesAClaimWithoutASequenceSumAsRelease04Does() {
     raiseFeatureLevel(FeatureLevel.V0_4);
-    recordClaim(1);
+    Command.Builder update = Command.newBuilder();
+    SinkSpec.Builder spec = getSink().getSpec().toBuilder().addInputRequirements("EVERY_RECORD");
+    spec.getConnectorBuilder().addOptionsBuilder().setKey("mode").addValues("increment");
+    update.getUpdateSinkBuilder().setJobName("job").setSinkName(SINK_ID).setSpec(spec);
+    applyCommand(update);
+    startWriters();
+    ClaimReport.Builder claim =
+        ClaimReport.newBuilder().addNextSequences(0).setSequenceSumUnknown(true);
+    recordClaim(claim.build());
+    deliverEpochs(4);
+    getLog().setSpec(getLog().getSpec().toBuilder().addOrderBarrierEpochs(4).build());
     Command.Builder rewind = Command.newBuilder();
-    rewind
-        .getRewindSinkBuilder()
-        .setJobName("job")
-        .setSinkName(SINK_ID)
-        .setRewindNumber(1)
-        .setTrustTarget(true);
+    rewind.getRewindSinkBuilder().setJobName("job").setSinkName(SINK_ID).setRewindNumber(1);
     applyCommand(rewind);
-    recordClaim(2);
+    VnodeRange vnodes = getLog().getAllVnodes();
+    ClaimReview review = new ClaimReview(getLog(), getSink(), vnodes, claim.build());
+    assertThat(review.getVerdict().getStopReason()).contains("keys have moved");
+    boolean isReplicated = review.changesState(FeatureLevel.V0_4);
 
-    ClaimVerdict verdict =
-        new ClaimReview(getLog(), getSink(), getLog().getAllVnodes(), createClaim(1)).getVerdict();
+    recordClaim(claim.build());
 
-    ExpectedFailure.assertFailsWith(
-        "but was: ACCEPTED",
-        () ->
-            assertThat(verdict.getVerdictCase()).isEqualTo(ClaimVerdict.VerdictCase.RETRY_REASON));
+    assertThat(getSink().getClaims().isAccepted(vnodes)).as("after a leader of 0.4.0").isTrue();
+    assertThat(isReplicated).as("by a leader of this release").isFalse();
   }
 
   /** Members would apply it as an accepted claim, so each retry would be another command. */
@@ -56,7 +64,7 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
     assertThat(review.changesState(FeatureLevel.V0_5)).isTrue();
   }
 
-  private void recordClaim(int timeline) {
+  private void recordClaim(ClaimReport claim) {
     Command.Builder command = Command.newBuilder();
     command
         .getRecordClaimBuilder()
@@ -64,14 +72,8 @@ class UnfinalizedIssuesTest extends StateMachineFixture {
         .setSinkId(SINK_ID)
         .setGeneration(getReaderGeneration())
         .setVnodes(VnodeRanges.toMessage(getLog().getAllVnodes()))
-        .setClaim(createClaim(timeline));
+        .setClaim(claim);
     applyCommand(command);
-  }
-
-  private static ClaimReport createClaim(int timeline) {
-    ClaimReport.Builder claim = ClaimReport.newBuilder().addNextSequences(0);
-    claim.getStoreBuilder().setSystemId("7").setTimeline(timeline);
-    return claim.build();
   }
 
   @Test

@@ -34,6 +34,7 @@ public final class ClaimReview {
   private final VnodeRange vnodes;
   private final ClaimReport claim;
   private final FeatureLevel level;
+  private final boolean mayFollowPromotion;
   private final StoreIdentityMessage recorded;
   private final StoreIdentityMessage found;
   private final RewindSinkRequest rewind;
@@ -44,9 +45,32 @@ public final class ClaimReview {
     this(log, sink, vnodes, claim, FeatureLevel.LATEST);
   }
 
+  /**
+   * Like the other public constructor. {@code mayFollowPromotion} is whether a failover that the
+   * state does not record may have followed the last rewind.
+   */
+  public ClaimReview(
+      LogState log,
+      SinkState sink,
+      VnodeRange vnodes,
+      ClaimReport claim,
+      boolean mayFollowPromotion) {
+    this(log, sink, vnodes, claim, FeatureLevel.LATEST, mayFollowPromotion);
+  }
+
   /** Reviews a replicated claim by the rules that every member of {@code level} knows. */
   ClaimReview(
       LogState log, SinkState sink, VnodeRange vnodes, ClaimReport claim, FeatureLevel level) {
+    this(log, sink, vnodes, claim, level, /* mayFollowPromotion= */ false);
+  }
+
+  private ClaimReview(
+      LogState log,
+      SinkState sink,
+      VnodeRange vnodes,
+      ClaimReport claim,
+      FeatureLevel level,
+      boolean mayFollowPromotion) {
     require(
         claim.getNextSequencesCount() == 0 || claim.getNextSequencesCount() == vnodes.getSize(),
         ErrorCode.INVALID_ARGUMENT,
@@ -58,6 +82,7 @@ public final class ClaimReview {
     this.vnodes = vnodes;
     this.claim = claim;
     this.level = level;
+    this.mayFollowPromotion = mayFollowPromotion;
     claims = sink.getClaims();
     recorded = claims.getStore(vnodes);
     found = claim.getStore();
@@ -86,8 +111,8 @@ public final class ClaimReview {
 
   /** Returns whether the claim must be replicated before the sink task gets a verdict. */
   public boolean changesState(FeatureLevel clusterLevel) {
-    if (needsSequenceLimit() && !clusterLevel.isAtLeast(FeatureLevel.V0_5)) {
-      // Members record no limit at that level, and may apply the claim as an accepted one.
+    if (verdict.hasStopReason() && !clusterLevel.isAtLeast(FeatureLevel.V0_5)) {
+      // Members know fewer stops at that level, and may apply the claim as an accepted one.
       ClaimReview applied = new ClaimReview(log, sink, vnodes, claim, clusterLevel);
       return !applied.verdict.hasAccepted() && applied.changesState();
     }
@@ -172,7 +197,7 @@ public final class ClaimReview {
     }
     if (isSameSystem()
         && found.getTimeline() < recorded.getTimeline()
-        && !claims.mayReturnToFormerPrimary(vnodes)) {
+        && (mayFollowPromotion || !claims.mayReturnToFormerPrimary(vnodes))) {
       return result
           .setRetryReason(
               ("the target is on timeline %d, but a standby has replaced it with timeline %d; connect"
@@ -211,10 +236,16 @@ public final class ClaimReview {
   /** A rewind or a failover starts new sink tasks, and their polls end at the barrier instead. */
   private boolean mayOvertakeLostRows() {
     return claim.hasSequenceSum()
-        && (level.isAtLeast(FeatureLevel.V0_5) || OrderBarriers.waitsAtBarriers(sink.getSpec()))
-        && claim.getSequenceSum() < OrderBarriers.computeMinSequenceSum(log, sink)
+        && claim.getSequenceSum() < computeMinSequenceSum()
         && IntStream.range(vnodes.start(), vnodes.end())
             .noneMatch(vnode -> claims.isRewindRequested(vnode) || claims.hasFailedOver(vnode));
+  }
+
+  /** Release 0.4.0 has such a sum only for a sink that requires key order. */
+  private long computeMinSequenceSum() {
+    return level.isAtLeast(FeatureLevel.V0_5) || OrderBarriers.waitsAtBarriers(sink.getSpec())
+        ? OrderBarriers.computeMinSequenceSum(log, sink)
+        : 0;
   }
 
   /** Finds evidence that the store's rows and its progress are from different times. */
@@ -359,7 +390,7 @@ public final class ClaimReview {
     if (!claim.getSequenceSumUnknown()
         || rewind.getTrustTarget()
         || streamVnodesBehind(sink.getCommitted()).allMatch(claims::hasFailedOver)
-        || OrderBarriers.computeMinSequenceSum(log, sink) == 0) {
+        || computeMinSequenceSum() == 0) {
       return Optional.empty();
     }
     return Optional.of(
