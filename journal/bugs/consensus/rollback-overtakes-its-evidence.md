@@ -30,6 +30,8 @@
 
 **Test.** `MetadataLossTest.noticesALostCommandAfterTheLogIndexIsOvertaken`.
 
+**Failed attempt below level 0.5.** I counted the commands at every level, and the loss of the expected failure `noticesALostCommandBeforeTheFinalization` was reported. But a member of 0.4.0 does not count. In a scripted run, a member that had applied the same commands without counting became the leader, and reported a loss where there was none. That would stop a cluster in an ordinary rolling upgrade, so the change was not kept. A watermark with each attempt's last staged cut was not built: a rolled-back leader closes and forgets a silent attempt without cuts, just as a current one does.
+
 ## A replica was truncated before three nodes were checked
 
 **Found by** the same tester, once.

@@ -21,3 +21,7 @@
 The stop is right, because the log would repeat the rows that the lost successor has written. That advice would double them. A SQL sink now names a later writer of its own log that the catalog lacks, and advises the restore.
 
 **Test.** `SqlOwnershipContract.namesALostReplacementThatHasFencedTheSink`.
+
+## A loss that a leader of 0.4.0 has accepted (open)
+
+Two runs at level 0.4 accept a loss at sequence 0, and then save one epoch of new rows. In the first, the sink still holds as many lost rows and must stop. In the second it was restored, has claimed at 0, and has committed the new rows just before its task crashed, so it must go on. An accepted claim of an unchanged store records nothing at that level. I applied both runs to the state machine, and their snapshots are equal byte for byte. The next claims are equal too, so no later release can tell them apart. The expected failure is `UnfinalizedIssuesTest.stopsAStoreWithRowsOfCheckpointsThatWereLostBeforeTheFinalization`.

@@ -32,6 +32,6 @@ An unrecorded cut can be staged before the sink and committed after it. Checking
 
 From feature level 0.5, the command that adds the sink records each attempt's last staged cut. The commit of such a cut without a report raises the bound, and restarts the `upsert` sinks in the same entry. So does a later cut that covers it; the first version missed that, as an independent model tester showed with a dropped cut. At feature level 0.3, the leader refuses to prepare a checkpoint that reports an open update beside an `upsert` sink, which needs no state.
 
-What remains is a [known issue](../../../docs/known-issues.md#lost-doubled-or-wrong-rows) below level 0.5, where no command may record the cuts.
+What remains is a [known issue](../../../docs/known-issues.md#lost-doubled-or-wrong-rows) below level 0.5, where no command may record the cuts. A cut without a report that ends in a lone `UPDATE_BEFORE` must stop the sink if it was staged before the sink, and is an intended delete if it was staged after it. I applied both orders of the commands, and the snapshots are equal byte for byte at levels 0.3 and 0.4, and differ at 0.5. So a leader that starts from that state cannot tell the two apart.
 
 Tests: `AddedUpsertSinkIT.keepsTheRowOfAnUnreportedOpenUpdateThatCommitsAfterSinkAdd`, which was the expected failure, and `ExternalLogUpgradeTest`.
