@@ -9,6 +9,8 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
+import io.epochlog.client.connector.SourceState;
+import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
@@ -25,6 +27,7 @@ import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +53,20 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
     @Override
     public Source createSource(ConnectorOptions options, Schema schema, int vnodeCount) {
       throw new UnsupportedOperationException();
+    }
+
+    /** A sink starts after all input of its start splits. */
+    @Override
+    public Optional<String> findReplayedInput(
+        SourceState other, ConnectorOptions options, List<String> splitIds) throws IOException {
+      List<String> skippedIds = other.startSplits().stream().map(Split::id).toList();
+      return SourceFactory.super.findReplayedInput(
+          other, options, splitIds.stream().filter(id -> !skippedIds.contains(id)).toList());
+    }
+
+    @Override
+    public Optional<String> describeBackfillOptions(SourceState other, ConnectorOptions options) {
+      return Optional.of("only the start splits");
     }
   }
 
@@ -134,6 +151,11 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
       VnodeRange vnodes =
           new VnodeRange(0, VNODE_COUNT).getPart(record.getSplitsCount() % rangeCount, rangeCount);
       record.addSplitsBuilder().setSplitId(splitId).setVnodes(VnodeRanges.toMessage(vnodes));
+    }
+
+    /** Records that the present sink starts after the job's present splits. */
+    public void recordStartSplits() {
+      getTarget().addAllStartSplits(record.getSplitsList());
     }
 
     /** Adds the present sink. */

@@ -8,6 +8,7 @@ import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.rpc.proto.JobRecord;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.WriterRecord;
@@ -228,9 +229,30 @@ final class WriterCheck {
                 job.getSpec(),
                 OwnershipChecks.listAddedSplitIds(accepted.get(), job))
             : rules.findReplayedInput(other, job.getSpec(), SharingRules.listSplitIds(job));
+    if (input.isPresent() && accepted.isEmpty() && isBackfill(other, job)) {
+      return Optional.empty();
+    }
     String otherSink = "job %s (sink id %s)".formatted(other.job().getSpec().getName(), otherId);
     return input.map(
         name -> OwnershipChecks.describeReplay(job, name, options.table().toString(), otherSink));
+  }
+
+  /**
+   * Returns whether {@code other} reads only input before this sink's start. It can commit first,
+   * because an idle sink stores no record.
+   */
+  private boolean isBackfill(SharingRules.OtherWriter other, JobRecord job) {
+    SharingRules rules = getContext().rules();
+    SharingRules.OtherWriter own =
+        new SharingRules.OtherWriter(
+            job, /* isWriting= */ true, 1, other.table(), claim.sinkId().toString());
+    JobSpec otherSpec = other.job().getSpec();
+    return !other.sinkId().isEmpty()
+        && !own.listStartSplits().isEmpty()
+        && rules.describeBackfillOptions(own, otherSpec).isPresent()
+        && rules
+            .findReplayedInput(own, otherSpec, SharingRules.listSplitIds(other.job()))
+            .isEmpty();
   }
 
   /**
@@ -249,7 +271,7 @@ final class WriterCheck {
       if (detail.isPresent()) {
         // A replacement of that sink may still write under its id.
         return Optional.of(
-            new SharingRules.OtherWriter(detail.get(), hasIcebergSink(known), 1, table));
+            new SharingRules.OtherWriter(detail.get(), hasIcebergSink(known), 1, table, otherId));
       }
     }
     return RecordedWriter.readProperty(base, otherId)

@@ -81,6 +81,46 @@ class WriterCheckTest {
   }
 
   @Test
+  void acceptsOnlyABackfillOfTheInputBeforeAnotherSinksStart() throws Exception {
+    FakeJob live = submitJob(cluster, "a");
+    live.recordStartSplits();
+    live.addSplit("b");
+    commitRow(live, 2);
+    live.replaceSink(options, ReplacementKind.INHERITED);
+    commitRow(live, 3);
+
+    assertStops(() -> claimTable(submitJob(cluster, "a", "b")), "would replay split b");
+    commitRow(submitJob(cluster, "a"), 1);
+
+    assertIds(1L, 2L, 3L);
+  }
+
+  @Test
+  void acceptsASinkWhoseFirstCommitFollowsThatOfItsBackfill() throws Exception {
+    FakeJob live = submitJob(cluster, "a");
+    live.recordStartSplits();
+    live.addSplit("b");
+    claimTable(live);
+    FakeJob backfill = submitJob(cluster, "a");
+    commitRow(backfill, 1);
+    backfill.dropJob();
+
+    commitRow(live, 2);
+
+    assertIds(1L, 2L);
+  }
+
+  @Test
+  void stopsASinkWithStartSplitsAtInputAfterThem() throws Exception {
+    FakeJob live = submitJob(cluster, "a");
+    live.recordStartSplits();
+    live.addSplit("b");
+    commitRow(submitJob(cluster, "a", "b"), 1);
+
+    assertStops(() -> claimTable(live), "would replay split");
+  }
+
+  @Test
   void admitsTheFirstCommitOfTwoClaimsWithTheSameInput() throws Exception {
     try (SinkDriver late = submitJob(cluster, "a").createDriver(0)) {
       late.claimVnodes();
