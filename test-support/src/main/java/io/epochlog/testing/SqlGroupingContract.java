@@ -223,6 +223,32 @@ public abstract class SqlGroupingContract {
     assertThat(readSum(next)).isEqualTo("0 2 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsNoRowOfAJobWithOtherSums(boolean sharesRowCount) throws Exception {
+    String names = "s _row_count _count_s";
+    String otherNames = sharesRowCount ? "t _row_count _count_t" : "t r _count_t";
+    FakeCatalog catalog = new FakeCatalog();
+    FakeCatalog.FakeJob job =
+        catalog.submitJob(createSumSchema(names), "a").addSink(createSumOptions(names));
+    commitSum(job, names, 5L);
+    alterTable("ADD COLUMN t numeric");
+    alterTable("ADD COLUMN r bigint");
+    commitSum(
+        catalog.submitJob(createSumSchema(otherNames), "b").addSink(createSumOptions(otherNames)),
+        otherNames,
+        7L);
+
+    commitSum(job, names, Operation.DELETE, 5L);
+
+    String sum = readSum(names);
+    if (sharesRowCount) {
+      ExpectedFailure.assertFailsWith("null 1 0", () -> assertThat(sum).startsWith("0 "));
+    } else {
+      assertThat(sum).isEqualTo("0 0 0");
+    }
+  }
+
   /** Submits a job whose only group has the value 0. */
   private FakeCatalog.FakeJob submitCountedSum(String names) throws SinkException {
     FakeCatalog.FakeJob job =
@@ -233,6 +259,12 @@ public abstract class SqlGroupingContract {
 
   private void commitSum(FakeCatalog.FakeJob job, String names, @Nullable Long value)
       throws SinkException {
+    commitSum(job, names, Operation.INSERT, value);
+  }
+
+  private void commitSum(
+      FakeCatalog.FakeJob job, String names, Operation operation, @Nullable Long value)
+      throws SinkException {
     ConnectorOptions options = createSumOptions(names);
     Schema schema = createSumSchema(names);
     try (SinkDriver driver =
@@ -241,7 +273,7 @@ public abstract class SqlGroupingContract {
             schema,
             job.createClaim(0, new VnodeRange(0, 1)))) {
       driver.claimVnodes();
-      driver.addRow(0, "a", value, 1L, value == null ? 0L : 1L).commitRows();
+      driver.addChange(operation, 0, "a", value, 1L, value == null ? 0L : 1L).commitRows();
     }
   }
 
