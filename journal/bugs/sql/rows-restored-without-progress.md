@@ -14,6 +14,8 @@ No complete one is possible while users may delete rows. Take two histories of o
 
 A table that is set unlogged, emptied by a crash and set logged between two calls has a new file and no rows, as after `TRUNCATE`. A finished sink whose rows are released has nothing left to repair with.
 
+**Failed attempt.** A build stopped the claim of an `append` sink if its table had rows, but not the last committed `_seq` of a vnode. It stopped the restore of the expected failure. It also stopped five of the eight cases of `PostgresSuccessionContract.continuesAfterPruningAndMaintenance`, among them a plain `DELETE FROM events WHERE id > 2`.
+
 ## A partial fix
 
 `TruncatedTableCheck` stops a PostgreSQL sink of mode `append` at its claim if all of this holds:

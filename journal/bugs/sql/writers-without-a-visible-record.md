@@ -56,6 +56,6 @@ A writer that has left nothing readable that names its table cannot be told from
 
 A stop at all such progress would also stop upgraded jobs, and every role of a database whose administrator creates the progress tables.
 
-The expected failure is `PostgresOwnershipTest.stopsAtAnUnpublishedWriterWhosePrivilegeWasRevoked`. Its other case is a role whose sink wrote another table, and then lost its privilege there. The new sink sees the same in both: an unreadable progress table without a comment, and a role without privileges.
+The expected failure is `PostgresOwnershipTest.stopsAtAnUnpublishedWriterWhosePrivilegeWasRevoked`. Its other case is a role whose sink wrote another table, and then lost its privilege there. The new sink sees the same in both: an unreadable progress table without a comment, and a role without privileges. A build that stopped at every such progress table beside a table with rows passed that test, and stopped the other case, `ignoresAnUnpublishedWriterOfAnotherTable`.
 
-A dropped progress table leaves nothing either, if the table has no `_vnode` and its writer did not own it. The database is then equal to one whose owner has loaded the same rows from a file, where a new job must start. A marker in a further table of the sink's role, which was not built, would be dropped in the same cleanup. The expected failure is `PostgresOwnershipTest.stopsAtATableOfAnotherOwnerWhoseProgressTableWasDropped`.
+A dropped progress table leaves nothing either, if the table has no `_vnode` and its writer did not own it. The database is then equal to one whose owner has loaded the same rows from a file, where a new job must start. A marker in a further table of the sink's role, which was not built, would be dropped in the same cleanup. The expected failure is `PostgresOwnershipTest.stopsAtATableOfAnotherOwnerWhoseProgressTableWasDropped`. A build that stopped at any rows without a record passed that test. It also stopped seven cases of the same class whose new job must start, such as `acceptsTheInputOfADroppedPartitionInAnotherTable`, where the owner has inserted one row.

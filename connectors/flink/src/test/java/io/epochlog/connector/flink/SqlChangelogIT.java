@@ -75,6 +75,17 @@ class SqlChangelogIT {
     assertTable(List.of(0L, 1L, 2L), List.of(34L, 34L, 33L));
   }
 
+  /** The filter drops each UPDATE_BEFORE, so the log has only two UPDATE_AFTER rows. */
+  @Test
+  void groupedSinkAddsARowThatStartsToMeetAFilter() throws Exception {
+    submitJobWithSinkOption("query: 'SELECT id, sum(total) AS total FROM log GROUP BY id'");
+
+    runQuery(
+        COUNTS + " HAVING COUNT(*) > 33", StreamTableEnvironment::toChangelogStream, createSink());
+
+    assertTable(List.of(0L, 1L), List.of(34L, 34L));
+  }
+
   @Test
   void filteredAggregationFailsUntilItIsRestoredWithTheOption() throws Exception {
     runUntilFailureAndRestore(FILTERED_COUNTS);
@@ -124,14 +135,18 @@ class SqlChangelogIT {
   }
 
   private void submitJob(String mode) throws IOException {
+    submitJobWithSinkOption("mode: " + mode);
+  }
+
+  private void submitJobWithSinkOption(String option) throws IOException {
     jobName =
         fixture.submitJob(
             "1GiB",
             """
             schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}]}
-            sinks: [{name: local, type: sqlite, path: %s.db, table: totals, mode: %s}]
+            sinks: [{name: local, type: sqlite, path: %s.db, table: totals, %s}]
             """
-                .formatted(fixture.getNextJobName(), mode));
+                .formatted(fixture.getNextJobName(), option));
   }
 
   private EpochlogSink<Row> createSink() {
