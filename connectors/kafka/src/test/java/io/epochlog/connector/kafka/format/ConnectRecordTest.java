@@ -472,6 +472,7 @@ class ConnectRecordTest {
 
     String result = fixture.decodeText(null, event);
 
+    assertThat(result).as(cause).isEqualTo(wrongRow);
     ExpectedFailure.assertFailsWith(
         wrongRow, () -> assertThat(result).as(cause).startsWith("rejected"));
   }
