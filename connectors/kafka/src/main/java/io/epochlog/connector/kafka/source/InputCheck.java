@@ -62,6 +62,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
 
   /**
    * The barrier of a partition increase covers all topics, but the increase orders only its own.
+   * Records that followed a topic's end at that time are compared when an update raises the end.
    */
   private void checkBarrier(Map<String, KafkaOptions> previous) throws IOException {
     List<TopicUpdate> updates =
@@ -71,19 +72,33 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
             .toList();
     int partitionCount = topics.stream().mapToInt(KafkaOptions::getPartitionCount).sum();
     if (updates.size() < 2
-        || updates.stream().noneMatch(TopicUpdate::gainsPartitions)
-        || updates.stream().noneMatch(TopicUpdate::recordsSavedOffsets)
         || !comparesKeysAtBarrier()
         || topics.getFirst().acceptedOrderPartitionCount() == partitionCount) {
       return;
     }
 
+    if (updates.stream().anyMatch(TopicUpdate::readsDeferredRecords)) {
+      checkOvertakenKeys(
+          new OvertakenKeys(updates, schema, OvertakenKeys.Barrier.PREVIOUS),
+          TopicState.END_OFFSETS,
+          partitionCount);
+    }
+    if (updates.stream().anyMatch(TopicUpdate::gainsPartitions)
+        && updates.stream().anyMatch(TopicUpdate::recordsSavedOffsets)) {
+      checkOvertakenKeys(
+          new OvertakenKeys(updates, schema, OvertakenKeys.Barrier.ADDED),
+          KafkaOptions.PARTITIONS,
+          partitionCount);
+    }
+  }
+
+  private static void checkOvertakenKeys(OvertakenKeys keys, String optionKey, int partitionCount)
+      throws IOException {
     Optional<String> conflict =
-        new OvertakenKeys(updates, schema)
-            .findConflict(key -> NOTICES.info("This key is in two topics or partitions: {}", key));
+        keys.findConflict(key -> NOTICES.info("This key is in two topics or partitions: {}", key));
     if (conflict.isPresent()) {
       throw new InvalidOptionException(
-          KafkaOptions.PARTITIONS,
+          optionKey,
           "an unread record may be older than its key's saved row from another topic or partition: %s; set %s: %d in the source, and reload any keys that producers have moved there once the job has caught up"
               .formatted(conflict.orElseThrow(), KafkaOptions.ACCEPT_ORDER, partitionCount));
     }

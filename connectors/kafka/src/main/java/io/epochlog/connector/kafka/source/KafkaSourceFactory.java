@@ -15,6 +15,7 @@ import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.connector.kafka.source.keyorder.OvertakenKeys;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -265,10 +266,22 @@ public final class KafkaSourceFactory implements SourceFactory {
                   .withOption(
                       TopicState.ORDERED_OFFSETS,
                       TopicState.formatNumbers(
-                          prefix
-                              .map(found -> found.offsetsByTopic().get(index))
-                              .orElse(List.of())));
+                          prefix.map(found -> found.offsetsByTopic().get(index)).orElse(List.of())))
+                  .withOption(
+                      TopicState.DEFERRED_END_OFFSETS,
+                      TopicState.formatNumbers(fetchDeferredEnds(KafkaOptions.parse(options))));
         });
+  }
+
+  /**
+   * Returns the high watermarks if the job has several topics, and records follow this one's end.
+   */
+  private static List<Long> fetchDeferredEnds(KafkaOptions topic) throws IOException {
+    if (topic.topicCount() == 1 || !topic.state().isBounded()) {
+      return List.of();
+    }
+    List<Long> watermarks = OvertakenKeys.fetchHighWatermarks(topic);
+    return topic.state().limitToEnds(watermarks).equals(watermarks) ? List.of() : watermarks;
   }
 
   private static SourceUpdate addTopic(ConnectorOptions options) throws IOException {

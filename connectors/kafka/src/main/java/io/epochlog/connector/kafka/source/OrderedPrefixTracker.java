@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Proves an {@link OrderedPrefix} while the job runs. It reads a checkpoint's offsets, and then the
- * topics' high watermarks. Once a later checkpoint has reached those, every unread record was
- * written after the first checkpoint. Confined to one reader.
+ * topics' high watermarks. Once a later checkpoint has reached those, every unread record before
+ * its topic's end was written after the first checkpoint. Confined to one reader.
  */
 final class OrderedPrefixTracker {
   static final Duration DEFAULT_INTERVAL = Duration.ofSeconds(10);
@@ -81,9 +81,7 @@ final class OrderedPrefixTracker {
     }
     return new Progress(
         candidate == null ? null : candidate.prefix(),
-        new Candidate(
-            new OrderedPrefix(offsetsByTopic, OrderedPrefix.sumLossCounts(topics)),
-            fetchHighWatermarks()));
+        new Candidate(OrderedPrefix.create(offsetsByTopic, topics), fetchHighWatermarks()));
   }
 
   private static boolean hasReached(List<List<Long>> offsetsByTopic, List<List<Long>> endsByTopic) {
@@ -108,7 +106,9 @@ final class OrderedPrefixTracker {
                 admin ->
                     admin.isRetired(topic)
                         ? List.<Long>of()
-                        : admin.fetchHighWatermarks(admin.fetchPartitionCount())));
+                        : topic
+                            .state()
+                            .limitToEnds(admin.fetchHighWatermarks(admin.fetchPartitionCount()))));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
  *     ones.
  * @param orderedOffsets the {@link OrderedPrefix} at the last update with an order barrier, or
  *     empty
+ * @param deferredEndOffsets the high watermarks at that update, if records followed the topic's end
+ *     and so were not compared; otherwise empty
  * @param placementGeneration rises to discard the placement claims in the offsets
  * @param claimedPartitionCount the count of the last increase that has discarded them, or 0
  */
@@ -50,6 +52,7 @@ public record TopicState(
     Map<Integer, Long> minVersions,
     List<Long> uncomparedEndOffsets,
     List<Long> orderedOffsets,
+    List<Long> deferredEndOffsets,
     int placementGeneration,
     int claimedPartitionCount,
     TopicBaseline baseline,
@@ -64,6 +67,7 @@ public record TopicState(
   static final String MIN_VERSIONS = "stage.min_versions";
   static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
   static final String ORDERED_OFFSETS = "stage.ordered_offsets";
+  static final String DEFERRED_END_OFFSETS = "stage.deferred_end_offsets";
   static final String PLACEMENT_GENERATION = "placement_generation";
   static final String CLAIMED_PARTITIONS = "stage.claimed_partitions";
 
@@ -80,6 +84,7 @@ public record TopicState(
                   MIN_VERSIONS,
                   UNCOMPARED_END_OFFSETS,
                   ORDERED_OFFSETS,
+                  DEFERRED_END_OFFSETS,
                   PLACEMENT_GENERATION,
                   CLAIMED_PARTITIONS,
                   KafkaOptions.KEY_ORDER_CHECK,
@@ -101,6 +106,7 @@ public record TopicState(
         parseMinVersions(options),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),
         parseResolvedNumbers(options, ORDERED_OFFSETS),
+        parseResolvedNumbers(options, DEFERRED_END_OFFSETS),
         (int) options.getLong(PLACEMENT_GENERATION, 0, 0, Integer.MAX_VALUE),
         (int) options.getLong(CLAIMED_PARTITIONS, 0, 0, Integer.MAX_VALUE),
         TopicBaseline.parse(options),
@@ -117,7 +123,7 @@ public record TopicState(
                         > getOrZero(barrierOffsets, Integer.parseInt(split.id())));
   }
 
-  boolean isBounded() {
+  public boolean isBounded() {
     return !endOffsets.isEmpty();
   }
 
@@ -157,10 +163,22 @@ public record TopicState(
 
   /** Returns whether some partition ends at a higher offset than in {@code other}. */
   boolean endsAfter(TopicState other) {
-    return other.isBounded()
+    return endsAfter(other.endOffsets);
+  }
+
+  /** Like {@link #endsAfter(TopicState)}. {@code otherEnds} is empty for a topic without an end. */
+  boolean endsAfter(List<Long> otherEnds) {
+    return !otherEnds.isEmpty()
         && (!isBounded()
             || IntStream.range(0, endOffsets.size())
-                .anyMatch(partition -> getEndOffset(partition) > other.getEndOffset(partition)));
+                .anyMatch(partition -> getEndOffset(partition) > getOrZero(otherEnds, partition)));
+  }
+
+  /** Returns by partition the lower of {@code offsets} and the end. */
+  public List<Long> limitToEnds(List<Long> offsets) {
+    return IntStream.range(0, offsets.size())
+        .mapToObj(partition -> Math.min(offsets.get(partition), getEndOffset(partition)))
+        .toList();
   }
 
   public static long getOrZero(List<Long> numbers, int partition) {

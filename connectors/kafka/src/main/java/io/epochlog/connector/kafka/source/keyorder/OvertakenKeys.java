@@ -9,6 +9,7 @@ import io.epochlog.connector.kafka.source.TopicScan;
 import io.epochlog.connector.kafka.source.TopicState;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -18,11 +19,19 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Finds the keys whose order a new barrier would hide in a job with several topics: those with a
- * saved record in one split and an unread record in another. Not thread-safe.
+ * Finds the keys whose order a barrier would hide in a job with several topics: those with a saved
+ * record in one split and an unread record in another. Not thread-safe.
  */
 public final class OvertakenKeys {
-  /** A topic's options before and after the update that adds the barrier. */
+  /** The barrier that separates the compared records. */
+  public enum Barrier {
+    /** The one that the update adds. The unread records are those before each topic's end. */
+    ADDED,
+    /** The last one before the update. The unread records are those that it has deferred. */
+    PREVIOUS
+  }
+
+  /** A topic's options before and after an update. */
   public record TopicUpdate(KafkaOptions previous, KafkaOptions next) {
     public boolean gainsPartitions() {
       return next.getPartitionCount() > previous.getPartitionCount();
@@ -33,13 +42,16 @@ public final class OvertakenKeys {
       return !next.state().uncomparedEndOffsets().equals(previous.state().uncomparedEndOffsets());
     }
 
-    /** Ordered offsets follow every accepted loss. */
-    private boolean mayHaveLostRecords() {
-      return next.state().baseline().getLossCount() > 0 && next.state().orderedOffsets().isEmpty();
-    }
-
-    private OrderedScope getScope(int partition) {
-      return new OrderedScope(next.topic(), gainsPartitions() ? 0 : partition);
+    /** Returns whether the update raises the end over records that precede the last barrier. */
+    public boolean readsDeferredRecords() {
+      List<Long> deferredEnds = previous.state().deferredEndOffsets();
+      return previous.state().isBounded()
+          && IntStream.range(0, deferredEnds.size())
+              .anyMatch(
+                  partition ->
+                      previous.state().getEndOffset(partition)
+                          < Math.min(
+                              deferredEnds.get(partition), next.state().getEndOffset(partition)));
     }
   }
 
@@ -61,11 +73,23 @@ public final class OvertakenKeys {
 
   private final List<TopicUpdate> topics;
   private final Schema schema;
+  private final Barrier barrier;
   private final BiMap<Group, Integer> indexesByGroup = HashBiMap.create();
 
-  public OvertakenKeys(List<TopicUpdate> topics, Schema schema) {
+  public OvertakenKeys(List<TopicUpdate> topics, Schema schema, Barrier barrier) {
     this.topics = topics;
     this.schema = schema;
+    this.barrier = barrier;
+  }
+
+  /** Returns no offsets for a topic that has been deleted. */
+  public static List<Long> fetchHighWatermarks(KafkaOptions topic) throws IOException {
+    return TopicAdmin.runQuery(
+        topic,
+        admin ->
+            admin.hasTopic(topic.topic())
+                ? admin.fetchHighWatermarks(admin.fetchPartitionCount())
+                : List.<Long>of());
   }
 
   /** Returns why the barrier may hide an order, and passes each such key to {@code keyPrinter}. */
@@ -76,7 +100,7 @@ public final class OvertakenKeys {
       }
       List<TopicUpdate> compared = topics.stream().filter(this::mayShareKeys).toList();
       for (TopicUpdate topic : compared) {
-        if (topic.mayHaveLostRecords()
+        if (mayHaveLostRecords(topic)
             || !getSavedRange(topic)
                 .addKeys(keys, partition -> getIndex(topic, partition, /* isSaved= */ true))) {
           return Optional.of(
@@ -103,19 +127,21 @@ public final class OvertakenKeys {
 
   private void addUnreadKeys(TopicUpdate topic, SharedKeyFinder keys) throws IOException {
     KafkaOptions options = topic.next();
-    List<Long> ends =
-        TopicAdmin.runQuery(
-            options,
-            admin ->
-                admin.hasTopic(options.topic())
-                    ? admin.fetchHighWatermarks(admin.fetchPartitionCount())
-                    : List.<Long>of());
-    List<Long> starts =
-        IntStream.range(0, ends.size())
-            .mapToObj(
-                partition ->
-                    TopicState.getOrZero(options.state().uncomparedEndOffsets(), partition))
-            .toList();
+    if (barrier == Barrier.PREVIOUS && !topic.readsDeferredRecords()) {
+      return;
+    }
+    List<Long> ends = new ArrayList<>(options.state().limitToEnds(fetchHighWatermarks(options)));
+    List<Long> starts = new ArrayList<>();
+    TopicState previous = topic.previous().state();
+    for (int partition = 0; partition < ends.size(); partition++) {
+      if (barrier == Barrier.ADDED) {
+        starts.add(TopicState.getOrZero(options.state().uncomparedEndOffsets(), partition));
+      } else {
+        long deferredEnd = TopicState.getOrZero(previous.deferredEndOffsets(), partition);
+        ends.set(partition, Math.min(ends.get(partition), deferredEnd));
+        starts.add(Math.min(ends.get(partition), previous.getEndOffset(partition)));
+      }
+    }
     if (TopicScan.countOffsets(TopicScan.createPositions(starts), ends) > 0) {
       new RowScanner(options, schema)
           .addKeys(
@@ -123,9 +149,21 @@ public final class OvertakenKeys {
     }
   }
 
+  /** Ordered offsets follow every accepted loss. */
+  private boolean mayHaveLostRecords(TopicUpdate topic) {
+    TopicState state = topic.next().state();
+    return state.baseline().getLossCount() > 0
+        && (barrier == Barrier.PREVIOUS || state.orderedOffsets().isEmpty());
+  }
+
+  private OrderedScope getScope(TopicUpdate topic, int partition) {
+    return new OrderedScope(
+        topic.next().topic(), barrier == Barrier.ADDED && topic.gainsPartitions() ? 0 : partition);
+  }
+
   private int getIndex(TopicUpdate topic, int partition, boolean isSaved) {
     return indexesByGroup.computeIfAbsent(
-        new Group(topic.getScope(partition), isSaved), _ -> indexesByGroup.size());
+        new Group(getScope(topic, partition), isSaved), _ -> indexesByGroup.size());
   }
 
   private Group getGroup(int index) {
@@ -143,7 +181,7 @@ public final class OvertakenKeys {
     SavedRange range = getSavedRange(topic);
     return IntStream.range(0, range.ends().size())
         .filter(partition -> !range.starts().get(partition).equals(range.ends().get(partition)))
-        .mapToObj(topic::getScope)
+        .mapToObj(partition -> getScope(topic, partition))
         .anyMatch(saved -> unreadScopes.stream().anyMatch(unread -> !unread.equals(saved)));
   }
 
@@ -153,6 +191,16 @@ public final class OvertakenKeys {
    */
   private SavedRange getSavedRange(TopicUpdate topic) {
     TopicState previous = topic.previous().state();
+    if (barrier == Barrier.PREVIOUS) {
+      List<Long> savedEnds = previous.uncomparedEndOffsets();
+      return new SavedRange(
+          topic.next(),
+          schema,
+          IntStream.range(0, savedEnds.size())
+              .mapToObj(partition -> TopicState.getOrZero(previous.startOffsets(), partition))
+              .toList(),
+          savedEnds);
+    }
     TopicState next = topic.next().state();
     List<Long> checkedEnds =
         next.baseline().getLossCount() > 0 && !next.orderedOffsets().isEmpty()
