@@ -37,6 +37,7 @@ final class ChangeEventDecoder {
   private final MetadataColumns metadata;
   private final PlaceholderCheck placeholders;
   private final NullToastCheck nullToasts;
+  private final DefaultValueCheck defaultValues;
   private final FieldHistoryCheck fieldHistories;
   private final EventVersions versions;
   private final boolean hasSchemaKey;
@@ -61,6 +62,7 @@ final class ChangeEventDecoder {
       int[] keyColumns) {
     this.placeholders = placeholders;
     nullToasts = new NullToastCheck(schema, format);
+    defaultValues = new DefaultValueCheck(schema, format);
     fieldHistories = new FieldHistoryCheck(schema, format);
     versions = new EventVersions(schema, format, fieldHistories::readPosition);
     this.metadata = metadata;
@@ -121,6 +123,9 @@ final class ChangeEventDecoder {
         default ->
             throw InputException.createMismatch(
                 "a Debezium change event, whose field op is r, c, u, d or t");
+      }
+      if (operation.equals("c") || operation.equals("u")) {
+        checkDefaults(record);
       }
       if (!operation.equals("d")) {
         fieldHistories.checkRow(record, operation, hasOldRow, output);
@@ -232,6 +237,16 @@ final class ChangeEventDecoder {
     if (operation != Operation.DELETE) {
       options.unavailableValues().checkRow(output, output.getRowCount() - 1);
       placeholders.checkRecord(record);
+    }
+  }
+
+  /** A scan has no later events. It compares keys, and must not omit that of such a record. */
+  private void checkDefaults(SourceRecord record) {
+    if (!options.trustsDefaults() && record.getFieldHistory().getLaterEvents() != null) {
+      int start = record.getValueStart();
+      defaultValues.checkRow(
+          record,
+          newRows.getNullToastFields(record.getData(), start, start + record.getValueLength()));
     }
   }
 

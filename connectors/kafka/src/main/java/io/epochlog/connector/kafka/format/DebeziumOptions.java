@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasHexBytes whether binary values are hexadecimal instead of base64, or null if unknown
  * @param trustsBefore whether {@code before} holds real values outside the table's key
  * @param trustsNulls whether a null in one of the {@link NullToastFields} is a real null
+ * @param trustsDefaults whether a nullable field that has its default is known not to be null
  * @param appliesOverlappingDeletes whether a delete gets a raised version although its key may be
  *     inserted again in another partition
  * @param absentColumns are null in an event that lacks their fields
@@ -28,12 +29,14 @@ record DebeziumOptions(
     @Nullable Boolean hasHexBytes,
     boolean trustsBefore,
     boolean trustsNulls,
+    boolean trustsDefaults,
     boolean appliesOverlappingDeletes,
     List<String> absentColumns,
     UnavailableValues unavailableValues) {
   static final String HEX_BYTES = "debezium.hex_bytes";
   static final String FULL_BEFORE = "debezium.full_before";
   static final String REAL_NULLS = "debezium.real_nulls";
+  static final String REAL_DEFAULTS = "debezium.real_defaults";
   static final String OVERLAPPING_DELETES = "debezium.overlapping_deletes";
   static final String ABSENT_COLUMNS = "debezium.absent_columns";
   private static final String DECIMAL_SCALE = "debezium.decimal_scale";
@@ -47,6 +50,7 @@ record DebeziumOptions(
         options.findString(HEX_BYTES).map(_ -> options.getBoolean(HEX_BYTES, false)).orElse(null),
         options.getBoolean(FULL_BEFORE, false),
         options.getBoolean(REAL_NULLS, false),
+        options.getBoolean(REAL_DEFAULTS, false),
         options.getBoolean(OVERLAPPING_DELETES, false),
         options.getList(ABSENT_COLUMNS),
         new UnavailableValues(
@@ -67,7 +71,8 @@ record DebeziumOptions(
 
   /** Returns whether {@code error} asks for a statement about the connector. */
   static boolean isRequestedBy(String error) {
-    return Stream.of(HEX_BYTES, REAL_NULLS, FULL_BEFORE, OVERLAPPING_DELETES, ABSENT_COLUMNS)
+    return Stream.of(
+            HEX_BYTES, REAL_NULLS, REAL_DEFAULTS, FULL_BEFORE, OVERLAPPING_DELETES, ABSENT_COLUMNS)
         .anyMatch(error::contains);
   }
 }

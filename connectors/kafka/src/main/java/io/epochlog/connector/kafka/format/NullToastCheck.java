@@ -1,6 +1,5 @@
 package io.epochlog.connector.kafka.format;
 
-import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.Operation;
@@ -16,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Rejects an update without an old row that has null in one of the {@link NullToastFields}, because
@@ -104,15 +102,7 @@ final class NullToastCheck {
   }
 
   private List<NullToastFields.Field> findAffectedFields(Column column, NullToastFields fields) {
-    List<FieldPath.Step> steps =
-        PlaceholderCheck.findStepsInRow(format.getMapping().getPath(column));
-    Stream<NullToastFields.Field> readFields = Stream.empty();
-    if (steps != null && steps.isEmpty()) {
-      readFields = fields.fields().stream();
-    } else if (steps != null && steps.getFirst() instanceof FieldPath.Name(String name)) {
-      readFields = Stream.ofNullable(fields.findField(name));
-    }
-    return readFields
+    return fields.findReadFields(format.getMapping().getPath(column)).stream()
         .filter(
             field ->
                 field.risk() == NullToastFields.Risk.ANY_COLUMN

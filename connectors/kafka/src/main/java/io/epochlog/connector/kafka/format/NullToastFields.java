@@ -2,18 +2,21 @@ package io.epochlog.connector.kafka.format;
 
 import com.google.common.primitives.Ints;
 import io.epochlog.connector.text.FieldNames;
+import io.epochlog.connector.text.FieldPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /**
  * The fields of an event's {@code after}, and whether Debezium has no placeholder for each, and so
- * sends an unchanged TOAST value as null. Immutable.
+ * sends an unchanged TOAST value as null. It also has the defaults that may stand for a null.
+ * Immutable.
  */
 record NullToastFields(List<Field> fields) {
   static final NullToastFields NONE = new NullToastFields(List.of());
@@ -40,7 +43,7 @@ record NullToastFields(List<Field> fields) {
   private static final Set<String> AMBIGUOUS_ELEMENTS =
       Set.of("string", "int32", "int64", "int", "long");
 
-  record Field(String name, Risk risk) {}
+  record Field(String name, Risk risk, @Nullable FieldDefault nullableDefault) {}
 
   /** When a null in a field may stand for an unchanged value. */
   enum Risk {
@@ -68,7 +71,8 @@ record NullToastFields(List<Field> fields) {
                         getRisk(
                             getTypeName(field),
                             getTypeName(field.path("items")),
-                            field.path("parameters").path("length").asString(""))))
+                            field.path("parameters").path("length").asString("")),
+                        FieldDefault.fromConnect(field)))
             .toList());
   }
 
@@ -93,7 +97,8 @@ record NullToastFields(List<Field> fields) {
                   elementType,
                   type.getObjectProp("connect.parameters") instanceof Map<?, ?> parameters
                       ? String.valueOf(parameters.get("length"))
-                      : "")));
+                      : ""),
+              FieldDefault.fromAvro(field)));
     }
     return new NullToastFields(fields);
   }
@@ -102,6 +107,17 @@ record NullToastFields(List<Field> fields) {
   @Nullable Field findField(String name) {
     int index = new FieldNames(fields.stream().map(Field::name).toList()).findColumn(name);
     return index == FieldNames.UNKNOWN ? null : fields.get(index);
+  }
+
+  /** Returns the fields that a column with {@code path} reads, in whole or in part. */
+  List<Field> findReadFields(FieldPath path) {
+    List<FieldPath.Step> steps = PlaceholderCheck.findStepsInRow(path);
+    if (steps != null && steps.isEmpty()) {
+      return fields;
+    }
+    return steps != null && steps.getFirst() instanceof FieldPath.Name(String name)
+        ? Stream.ofNullable(findField(name)).toList()
+        : List.of();
   }
 
   private static Risk getRisk(String type, String elementType, String length) {
