@@ -77,7 +77,7 @@ final class EventVersions {
         }
         if (output.getOperation(row) == Operation.DELETE
             && !appliesOverlappingDeletes
-            && snapshot.mayTieAfterRaise(column.index(), version)) {
+            && snapshot.mayTieAfterRaise(record, column.index(), version)) {
           throw new InputException(
               "the delete was made during a snapshot, and would win against an insert of its key that was made then in another partition or topic; set %s: true, and once the job has caught up, update any row in the source that was deleted and inserted again during the snapshot"
                   .formatted(DebeziumOptions.OVERLAPPING_DELETES));
@@ -91,7 +91,7 @@ final class EventVersions {
         // A transaction that commits after the snapshot may have made its changes before it. Of
         // equal versions in one partition, the later row wins.
         values.getLongVector(0)[row] =
-            snapshot.resolveVersion(column.index(), version, operation.equals("r"));
+            snapshot.resolveVersion(record, column.index(), version, operation.equals("r"));
         if (column.isLsn() && output.getOperation(row) == Operation.DELETE) {
           snapshot
               .getDeletes()

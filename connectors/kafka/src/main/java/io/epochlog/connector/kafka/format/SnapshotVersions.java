@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The highest values that one partition's snapshot events have had in the columns of {@link
@@ -18,6 +19,8 @@ public final class SnapshotVersions {
   private boolean adjustsVersions;
   private boolean mayShareKeys;
   private boolean hasMovedKeys;
+  private Map<Integer, Long> minVersionsByColumn = Map.of();
+  private Predicate<SourceRecord> precedesMove = _ -> false;
   private final RecentDeletes deletes = new RecentDeletes();
 
   /** Adds what {@link #writeVersions} has written. */
@@ -71,6 +74,17 @@ public final class SnapshotVersions {
     hasMovedKeys = value;
   }
 
+  /**
+   * Sets the lowest versions after a partition increase. They are not stored.
+   *
+   * @param precedesMove selects the events that get one less, so that they lose against their key's
+   *     events in its present partition
+   */
+  public void setMinVersions(Map<Integer, Long> versions, Predicate<SourceRecord> precedesMove) {
+    minVersionsByColumn = versions;
+    this.precedesMove = precedesMove;
+  }
+
   boolean adjustsVersions() {
     return adjustsVersions;
   }
@@ -92,22 +106,17 @@ public final class SnapshotVersions {
     columnsPosition = position;
   }
 
-  /** Makes later changes get at least {@code version} in {@code column}. */
-  public void addSnapshotVersion(int column, long version) {
-    versionsByColumn.merge(column, version, Math::max);
-  }
-
   /** Returns whether a raise of {@code version} could tie with a change in another partition. */
-  boolean mayTieAfterRaise(int column, long version) {
-    return adjustsVersions && mayShareKeys && raiseVersion(column, version) != version;
+  boolean mayTieAfterRaise(SourceRecord record, int column, long version) {
+    return adjustsVersions && mayShareKeys && raiseVersion(record, column, version) != version;
   }
 
   /** Returns the value to save for an event that has {@code version}. */
-  long resolveVersion(int column, long version, boolean isSnapshot) {
-    long raisedVersion = raiseVersion(column, version);
+  long resolveVersion(SourceRecord record, int column, long version, boolean isSnapshot) {
+    long raisedVersion = raiseVersion(record, column, version);
     hasLowerSavedVersion |= !adjustsVersions && !isSnapshot && raisedVersion != version;
     if (isSnapshot) {
-      addSnapshotVersion(column, version);
+      versionsByColumn.merge(column, version, Math::max);
     }
     return adjustsVersions ? raisedVersion : version;
   }
@@ -143,7 +152,12 @@ public final class SnapshotVersions {
     return true;
   }
 
-  private long raiseVersion(int column, long version) {
-    return Math.max(version, versionsByColumn.getOrDefault(column, version));
+  private long raiseVersion(SourceRecord record, int column, long version) {
+    long raisedVersion = Math.max(version, versionsByColumn.getOrDefault(column, version));
+    long minVersion = minVersionsByColumn.getOrDefault(column, raisedVersion);
+    if (minVersion <= raisedVersion) {
+      return raisedVersion;
+    }
+    return precedesMove.test(record) ? minVersion - 1 : minVersion;
   }
 }

@@ -14,6 +14,7 @@ import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
+import io.epochlog.connector.kafka.source.keyorder.FormerPlacement;
 import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.text.InputException;
@@ -115,7 +116,10 @@ final class PartitionReader {
     history.getFields().setLaterEvents(laterEvents);
     SnapshotVersions versions = history.getFields().getSnapshotVersions();
     versions.setHasMovedKeys(!options.hasSubmittedPartitions());
-    options.state().minVersions().forEach(versions::addSnapshotVersion);
+    versions.setMinVersions(
+        options.state().minVersions(),
+        new FormerPlacement(options.state().startOffsets().size(), options.getPartitionCount())
+            ::precedesMove);
     versions.configureAdjustment(
         guard.requirements().contains(InputRequirement.HIGHEST_VERSION_PER_KEY),
         (options.format().allowsOtherKey() && options.getPartitionCount() > 1)

@@ -4,6 +4,7 @@ import static io.epochlog.client.connector.InputRequirement.EVERY_RECORD;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.client.connector.InputRequirement.LATEST_RECORD_PER_KEY;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -493,6 +495,40 @@ class OrderBarrierTest {
       topic.sendValues(2, List.of(formatEvent("u", 1, 41)));
 
       assertThat(job.resumeJob().pollRows(1).getLongs(1)).containsExactly(51L);
+    }
+  }
+
+  /** Both updates overlap the saved snapshot, and the first precedes the increase. */
+  @ParameterizedTest
+  @CsvSource({"1, 2", "1, 0"})
+  void ordersAMovedKeyAfterItsUnreadRaisedVersion(int formerPartition, int partition)
+      throws Exception {
+    String key = findRecordKey(formerPartition, partition);
+    setup.setOption("key_order_check", "sink");
+    try (SourceJob job = submitVersionedJob()) {
+      long id = Long.parseLong(key);
+      topic.sendRecords(
+          List.of(topic.createRecord(formerPartition, key, formatEvent("r", id, 50))));
+      job.resumeSplit(formerPartition).pollRows(1);
+      job.close();
+      topic.sendRecords(
+          List.of(topic.createRecord(formerPartition, key, formatEvent("u", id, 40))));
+      topic.addPartitions(3);
+      topic.sendRecords(List.of(topic.createRecord(partition, key, formatEvent("u", id, 41))));
+      job.updateJob(setup.setOption("partitions", "3"));
+
+      assertThat(job.resumeSplit(partition).pollRows(1).getLongs(1)).containsExactly(51L);
+      assertThat(job.resumeSplit(formerPartition).pollRows(1).getLongs(1)).containsExactly(50L);
+    }
+  }
+
+  /** Returns a key that Kafka's Java client places so among two and among three partitions. */
+  private static String findRecordKey(int partitionOfTwo, int partitionOfThree) {
+    for (int id = 1; ; id++) {
+      int hash = Utils.toPositive(Utils.murmur2(Integer.toString(id).getBytes(UTF_8)));
+      if (hash % 2 == partitionOfTwo && hash % 3 == partitionOfThree) {
+        return Integer.toString(id);
+      }
     }
   }
 
