@@ -18,4 +18,6 @@ Cost: 8 bytes in each offset. Tests, of which all but the last failed before: `G
 
 **Not fixable.** A writer on another machine, or one that closes the file, that pauses after `2,12` and later appends `34` leaves, meanwhile, the same bytes and attributes as one that has finished without a last line break, which is ordinary. Every finite wait is exceeded by some pause. Refusing an unterminated line would refuse ordinary files, and still miss a writer that pauses after a line break.
 
+**A failed attempt.** Every last CSV record without a line break stopped its file. That refused complete files: 36 cases of the file source's tests failed, among them `FileSourceTest.readsOrdinaryVariationsAlike`, and `GrowingFileTest` no longer ended.
+
 **Tests.** `GrowingFileTest.waitsForAPausedWriterThatHasTheFileOpen`, `GrowingFileTest.stopsAtAnEditInTheMiddleOfTheSavedLines`, `FileUpdateTest.reportsAFinishedFileThatIsReplacedWithTheSameSize`, and the expected failure `GrowingFileTest.savesNoPartialRowOfAWriterThatClosesTheFileWhileItPauses`.

@@ -29,3 +29,12 @@ The sample was later replaced; see `debezium-absent-fields.md`.
 | A deferrable key shifts | One row that moves twice, if the rows are equal apart from the key | Unequal rows could be told apart, but only with every key that a transaction has moved in the split's offset, which is unbounded |
 
 The settings and the source's catalog would decide each, but a job has no connection to Kafka Connect or to that database.
+
+**Attempts,** on events captured from Debezium 3.7.1. The replaced null now stops in streamed events; see `debezium-default-replaces-null.md`. The other two were built, run in the decoder, and discarded.
+
+| Attempt | It fixed | It broke |
+|---|---|---|
+| Stop at a delete of the key 0 | The delete of row 5 under `REPLICA IDENTITY USING INDEX`, whose `before` is `{id: 0, token: "c", note: null}` | The delete of row 0 under `FULL`, a documented setup, which had the same key and the same `before` |
+| Drop a key change's delete if the preceding event has moved a row to that key | `SET id = id + 1` on the rows 1 and 2 under a deferrable key, which must leave 2 and 3 | Moving row 1 twice in one transaction, which must leave only 3, and kept 2. Apart from log positions and transaction ids, the rows and key headers of the streamed events were equal. |
+
+Both pairs differ only in rows from before those events, which a job may never have read.

@@ -21,3 +21,17 @@ A model that read the raise found two more cases, and tests on a broker confirme
 **Test.** `EventVersionsTest.stopsAtAnOverlappingDeleteWhoseKeyMayBeInSeveralPartitions`, `OrderBarrierTest.ordersAMovedKeyAfterItsRaisedVersion`, `stopsAtADeleteThatOverlapsASnapshotInOneOfTwoTopics`.
 
 **Open: a false stop.** The source does not know which column is the version, so a delete also stops if it overlaps the snapshot only in a mapped time, and the version is `lsn`. Passing it the column would need the coordinator to restart the writers whenever `version_column` changes, which is a new effect of a Raft command. `debezium.overlapping_deletes` passes it. Expected failure: `EventVersionsTest.appliesADeleteThatOverlapsTheSnapshotOnlyInItsTime`.
+
+## Unread changes tied after an increase
+
+**Found by** an independent model tester of Debezium. With a saved snapshot and a backlog that overlapped it, a partition increase left 48 to 202 of 12,000 rows stale.
+
+**Cause.** Every unread change got the new minimum, also one from before the increase, so it tied with its key's next change in another partition.
+
+**Fix.** A record gets one less if only a former partition count places its key in its partition. Kafka records no offsets for an increase, and a producer keeps the old count for some time, so no offset could separate them.
+
+**What remains.** That takes Kafka Connect's default partitioner, murmur2. Under another one the ties remain, and a key that moves between two old partitions can also tie with its saved row, if its new record happens to fit the former count. Changes from both sides of two increases within one such backlog can be misordered too.
+
+**Cost.** One key hash for each partition count, only for a change below the minimum.
+
+**Test.** `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadRaisedVersion`, which failed before.

@@ -15,3 +15,5 @@
 **Cost.** One key hash for each delete, and for each insert while a delete is kept; not measured.
 
 **Tests.** `EventVersionsTest.raisesAnInsertAboveADeleteThatNoTombstoneFollows`, which failed before, `raisesNoChangeAboveTheDeleteOfAnotherKey`, and the expected failure `ordersAWaitingInsertAfterADeleteThatItsReaderLacks`.
+
+**A second failed attempt.** The partition kept the highest position of the deletes that had left its list, and stopped at an insert below it. After 1,025 deletes, that stopped the waiting insert, and equally the insert of a key that was never deleted. That is any insert that overlaps a bulk delete, and only an option that restores the bug could continue it, so it was discarded.

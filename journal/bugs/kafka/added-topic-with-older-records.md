@@ -13,3 +13,5 @@
 **Test.** `OrderBarrierTest.addsATopicOnlyIfItHasNoKeyFromTheSourceCheck`.
 
 **Order barriers.** The first fix assumed that the sink's check covers every row from its start. But a key may move across a barrier, and a job under that check gets one after its history and at each partition increase. On a real cluster, all 50 keys with an older record in the added topic ended stale in both cases, without a stop. The comparison now also covers the history, and an update with a barrier stores the offsets of every topic. `OrderBarrierTest.addsATopicOnlyIfItHasNoKeyFromBeforeABarrier` fails without that.
+
+**A failed attempt.** The comparison used only the saved records that Kafka still has. Against a broker, that accepted the topic with other keys, and equally one with an older record of a saved key, so it was discarded.

@@ -25,7 +25,7 @@ A conflict refuses the update. Omitting the barrier instead would stop the sink 
 
 **The barrier for one topic's splits** was designed, and not built. A key's two vnodes give only the difference of two splits' vnode offsets, so each sink would need the source's key hash, also behind a query. PostgreSQL's bulk condition excuses a range of epochs, so every increase would also switch the sink to recording all keys, at half the speed, for good.
 
-**What remains.** A job that has not caught up since its upgrade, its last added topic or its last accepted loss has no prefix, and neither has one whose ended topic still gets records. It is compared, or refused, as before. A later end would read such a record, which may be older than any saved one, so the proof cannot leave it out; the expected failure is `provesAnOrderedPrefixBesideAnEndedTopic`.
+**What remains.** A job that has not caught up since its upgrade, its last added topic or its last accepted loss has no prefix. It is compared, or refused, as before. For a topic with an end, see `ended-topic-blocks-increase.md`.
 
 **Cost.** One request for the checkpoint, and one connection for each topic, every 10 s on one worker of a job with several topics and a sink that needs key order.
 

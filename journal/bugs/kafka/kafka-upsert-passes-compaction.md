@@ -13,3 +13,10 @@ A coarse record key is in `kafka-coarse-record-key.md`. Three cases stay open. W
 **Cost.** Such a job needs `accept_loss` if the cleaner overtakes it.
 
 **Test.** `MissingRecordsTest`, which has the open cases as expected failures.
+
+**Two failed attempts,** each run against a broker with `MissingRecordsTest`.
+
+| Attempt | It fixed | It broke |
+|---|---|---|
+| Stop at a gap unless the same reader has reached the partition's end within the retention | The retention that was lowered and restored during a pause | A job that is resumed behind the cleaner under an unchanged retention, as after any recovery with a backlog: `upsertPassesAGapOnceItsKeyComesFromTheRecordKey` and `upsertWithDeletingTombstonesPassesAGapWhileRecordKeysNameTheirRows`. The only way on was `accept_loss` and a reload. |
+| Pass a gap only if the key comes from `$key` | The removed record that contradicted its record key | The second of those tests, an ordinary compacted topic with its key in the value |

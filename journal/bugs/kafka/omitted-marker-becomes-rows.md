@@ -30,3 +30,5 @@ The transaction coordinator describes only a producer's last transaction, so a j
 **Test.** `MarkerCheckTest`, `SavedOffsetsTest.savesATransactionWhoseMarkerIsNotFetchedWithTheOffset`.
 
 **One marker at a time.** An independent model tester needed over 25 updates after a few outages of 8 producers, because the status has one error, and that named one transaction. The error now names all that its partition knows, and a worker logs each split that stops at its input. Test: `MarkerCheckTest.namesEveryKnownTransactionWithoutAMarker`; the log line has none.
+
+**A failed attempt for the older protocol.** `MarkerCheck` took a producer's batch under a later leader epoch as the start of another transaction. On constructed batches, it stopped the second history above, a valid transaction that spans a change of leader, with the question about its outcome. The first history has the same batches, so it was discarded.
