@@ -12,4 +12,4 @@ On a real cluster, the increase was refused before the fix. After it, the increa
 
 **Cost.** One request for each ended topic at an increase. The refusal moves to the update that raises the end.
 
-**Tests.** `OrderBarrierTest.provesAnOrderedPrefixBesideAnEndedTopic` and `comparesTheRecordsAfterAnEndOnlyWhenTheEndIsRaised` failed before. `usesAnOrderedPrefixOnlyUpToTheEndsOfItsProof` and `raisesAnEndWithoutAComparisonOverRecordsThatFollowTheBarrier` check the limits.
+**Tests.** `OrderBarrierTest.provesAnOrderedPrefixBesideAnEndedTopic` and `EndedTopicTest.comparesTheRecordsAfterAnEndOnlyWhenTheEndIsRaised` failed before. `usesAnOrderedPrefixOnlyUpToTheEndsOfItsProof` and `raisesAnEndWithoutAComparisonOverRecordsThatFollowTheBarrier` check the limits.

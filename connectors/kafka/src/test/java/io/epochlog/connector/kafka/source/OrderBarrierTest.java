@@ -296,80 +296,6 @@ class OrderBarrierTest {
     }
   }
 
-  /** Key 1 is saved before the barrier, and {@code laterId} follows the other topic's end. */
-  @ParameterizedTest
-  @CsvSource({
-    "1, false, the number of such keys is 1",
-    "7, false, ''",
-    "7, true, Kafka may have removed"
-  })
-  void comparesTheRecordsAfterAnEndOnlyWhenTheEndIsRaised(
-      long laterId, boolean deletesRecords, String expectedError) throws Exception {
-    try (KafkaTopic ended = new KafkaTopic(cluster, 1)) {
-      String endKey = "end_offsets." + ended.getName();
-      ended.sendValues(0, List.of(formatRow(8, 1), formatRow(laterId, 1)));
-      setup.setOption("topic", topic.getName(), ended.getName()).setOption(endKey, "0");
-      try (SourceJob job = submitJob(KEY_ORDER)) {
-        sendRow(1, 1, 2);
-        job.resumeSplit(1).pollRows(1);
-        topic.addPartitions(3);
-        assertUpdateResult(job, setup.setOption("partitions", "3"), "");
-        assertInputCheck(job, setup.setOption(endKey, "1"), "");
-        if (deletesRecords) {
-          topic.deleteRecords(1, 1);
-        }
-        ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
-
-        assertInputCheck(job, setup.setOption(endKey), expectedError);
-
-        job.updateJob(setup.setOption("accept_order", "4"));
-        job.createSource().checkUpdatedInput(previous);
-      }
-    }
-  }
-
-  @Test
-  void raisesAnEndWithoutAComparisonOverRecordsThatFollowTheBarrier() throws Exception {
-    try (KafkaTopic ended = new KafkaTopic(cluster, 1)) {
-      String endKey = "end_offsets." + ended.getName();
-      setup.setOption("topic", topic.getName(), ended.getName()).setOption(endKey, "0");
-      try (SourceJob job = submitJob(KEY_ORDER)) {
-        sendRow(1, 1, 1);
-        job.resumeSplit(1).pollRows(1);
-        topic.addPartitions(3);
-        assertUpdateResult(job, setup.setOption("partitions", "3"), "");
-        topic.deleteRecords(1, 1);
-        ended.sendValues(0, List.of(formatRow(1, 2)));
-
-        assertInputCheck(job, setup.setOption(endKey), "");
-      }
-    }
-  }
-
-  /** The record after the former end is older than the prefix. */
-  @ParameterizedTest
-  @CsvSource({"0, ''", "1, the number of such keys is 1"})
-  void usesAnOrderedPrefixOnlyUpToTheEndsOfItsProof(String endOffset, String expectedError)
-      throws Exception {
-    try (KafkaTopic ended = new KafkaTopic(cluster, 1)) {
-      String endKey = "end_offsets." + ended.getName();
-      ended.sendValues(0, List.of(formatRow(1, 1)));
-      setup.setOption("topic", topic.getName(), ended.getName()).setOption(endKey, "0");
-      try (SourceJob job = submitJob(KEY_ORDER)) {
-        sendRow(1, 1, 2);
-        job.runUntilOrderedPrefix(List.of(List.of(0L, 1L), List.of(0L)));
-        if (expectedError.isEmpty()) {
-          topic.deleteRecords(1, 1);
-        }
-        assertInputCheck(job, setup.setOption(endKey, endOffset), "");
-        topic.addPartitions(3);
-        sendRow(2, 2, 1);
-
-        assertUpdateResult(job, setup.setOption("partitions", "3"), expectedError);
-      }
-    }
-  }
-
   /** The record of the added topic is older than the prefix. */
   @Test
   void ignoresAnOrderedPrefixFromBeforeAnAddedTopic() throws Exception {
@@ -430,20 +356,7 @@ class OrderBarrierTest {
 
   private static void assertUpdateResult(SourceJob job, SourceSetup updated, String expectedError)
       throws IOException {
-    assertThat(assertInputCheck(job, updated, expectedError).orderBarrier()).isTrue();
-  }
-
-  private static SourceUpdate assertInputCheck(
-      SourceJob job, SourceSetup updated, String expectedError) throws IOException {
-    ConnectorOptions previous = job.getState(/* active= */ true, /* drained= */ true).options();
-    SourceUpdate update = job.updateJob(updated);
-    if (expectedError.isEmpty()) {
-      job.createSource().checkUpdatedInput(previous);
-    } else {
-      assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
-          .hasMessageContaining(expectedError);
-    }
-    return update;
+    assertThat(job.assertCheckedUpdate(updated, expectedError).orderBarrier()).isTrue();
   }
 
   @Test

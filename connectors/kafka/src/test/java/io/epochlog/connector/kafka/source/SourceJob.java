@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
@@ -142,6 +143,21 @@ final class SourceJob implements AutoCloseable {
               return requestCount.get() > 4;
             });
     return proven;
+  }
+
+  /**
+   * Updates the job, and asserts that the input check has {@code expectedError}, or none if empty.
+   */
+  SourceUpdate assertCheckedUpdate(SourceSetup updated, String expectedError) throws IOException {
+    ConnectorOptions previous = stored;
+    SourceUpdate update = updateJob(updated);
+    if (expectedError.isEmpty()) {
+      createSource().checkUpdatedInput(previous);
+    } else {
+      assertThatThrownBy(() -> createSource().checkUpdatedInput(previous))
+          .hasMessageContaining(expectedError);
+    }
+    return update;
   }
 
   /** Makes the first proposals of {@code count} partitions enter one checkpoint. */
