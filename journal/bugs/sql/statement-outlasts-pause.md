@@ -10,6 +10,6 @@
 
 **Cost.** One query for each connection, and a poll of the socket every 100 ms of a running statement. Neither was timed.
 
-**Test.** `PostgresSessionTest.endsASlowStatementAtAnAbort` failed before the fix: directly, through PgBouncer, and with unsent rows.
+**Test.** `PostgresSessionTest.endsASlowStatementAtAnAbort` failed before the fix: directly, through PgBouncer, and with unsent rows. On real processes, a trigger that sleeps was still running after `sink pause` before the fix, and had ended with it.
 
 **Open.** The setting does not exist before PostgreSQL 14, and Windows refuses it. And a frozen worker closes no socket: if its task moves during a pause, the new one reports the pause without a claim. The expected failure is `PostgresSessionTest.endsAFrozenTransactionAtAPause`. Terminating the sessions at each pause was not built, because a pause would then wait for a server that is down, which is when operators pause.
