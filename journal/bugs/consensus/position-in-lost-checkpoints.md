@@ -38,10 +38,16 @@
 
 **Test.** `RestoredClusterTest.fencesAReaderWhoseCheckpointTheLogLacks`.
 
-## A Flink state within the first discarded epoch (open)
+## A Flink state within the first discarded epoch
 
 **Found by** an independent model tester of the fingerprints. Flink had checkpointed after 304 of an epoch's 1,000 rows, and the whole cluster was restored to the epoch before. The source then skipped 304 saved rows.
 
 **Cause.** Its state is the last barrier's position, which is valid, and sequences within the next epoch, which are compared only with accepted losses.
 
-**Not attempted.** The state needs the fingerprint of that next epoch, which `LogReader` does not expose. The expected failure is `PositionHistoryTest.findsTheEndOfAHistoryThatARestoreHasCutAtThePosition`.
+**Fix.** `LogReader.getBarrierBeforeRows` returns the last barrier with the epoch and the fingerprint of the rows that are being delivered, and the source stores that position. The next reader refuses it if the log has not reached that epoch, or has another checkpoint for it. A restored reader keeps the suffix until a barrier reaches the epoch, because the restored sequences stay in the state until then. The suffix has the form of two empty vnode runs, so the state's format is unchanged.
+
+By reading, no other consumer has the mistake: `consume` and `ConsumerJob` store only barriers.
+
+**Cost.** Up to about 35 characters in a position. The source allocates one barrier for each chunk of rows. A state that release 0.4.0 wrote has no fingerprint, and is not compared.
+
+**Tests.** `SourceClusterRestoreIT` restores a real cluster. `refusesAStateWithinTheFirstDiscardedEpoch` failed before, and `continuesWithinAnEpochThatTheBackupHas` covers the valid state. `PositionHistoryTest` has the text and a log that ends before the epoch.

@@ -35,6 +35,8 @@ import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -66,8 +68,9 @@ public final class LogReader implements AutoCloseable {
     void handleBarrier(Barrier barrier);
   }
 
-  /** The result of a visit to the loop. At most one field is set. */
-  private record Work(@Nullable Barrier barrier, @Nullable DecodeStep step) {}
+  /** The result of a visit to the loop. It has a barrier, a step or neither. */
+  private record Work(
+      @Nullable Barrier barrier, @Nullable DecodeStep step, @Nullable OpenEpoch stepEpoch) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
 
@@ -89,6 +92,9 @@ public final class LogReader implements AutoCloseable {
 
   /** The last barrier that the application has received. */
   private volatile Barrier lastBarrier;
+
+  /** The checkpoint of the rows that the handler is receiving, if it is known. */
+  private @Nullable OpenEpoch rowEpoch;
 
   /** Why this reader cannot continue, although the coordinator has not fenced it. */
   private volatile @Nullable String endReason;
@@ -125,20 +131,12 @@ public final class LogReader implements AutoCloseable {
                 WorkerIdentity.newBuilder()
                     .setNodeId("external")
                     .setIncarnation(runtime.createRandom().nextLong()));
-    config
-        .positions()
-        .forEach(
-            position ->
-                Positions.findFingerprintEpoch(position).ifPresent(request::addPositionEpochs));
-    opened = sendRequest(Request.newBuilder().setOpenReader(request)).getOpenReader();
-    for (String position : config.positions()) {
-      Positions.checkHistory(
-          position,
-          consumer.getSinkId(),
-          vnodes,
-          opened.getAcceptedLossesList(),
-          opened.getFingerprintsByEpochMap());
-    }
+    List<OpenEpoch> openEpochs =
+        config.positions().stream()
+            .flatMap(position -> OpenEpoch.findInPosition(position).stream())
+            .toList();
+    openEpochs.forEach(open -> request.addPositionEpochs(open.epoch()));
+    opened = openAndCheckPositions(request);
     id =
         SinkTaskId.newBuilder()
             .setLogId(consumer.getLogId())
@@ -169,6 +167,9 @@ public final class LogReader implements AutoCloseable {
     Barrier found = callOnLoop(session::findStart).orElse(null);
     for (; found == null; found = callOnLoop(session::findStart).orElse(null)) {
       changes.acquire();
+    }
+    for (OpenEpoch open : openEpochs) {
+      found = found.withOpenEpoch(open);
     }
     start = found;
     lastBarrier = found;
@@ -229,6 +230,15 @@ public final class LogReader implements AutoCloseable {
   /** Returns the barrier that precedes this reader's first row. */
   public Barrier getStart() {
     return start;
+  }
+
+  /**
+   * Returns, during {@link Handler#handleRows}, the barrier that precedes those rows. Its position
+   * also identifies their checkpoint, so a later reader refuses it if a restore has discarded them.
+   * An application that stores sequences within an epoch must store this position with them.
+   */
+  public Barrier getBarrierBeforeRows() {
+    return rowEpoch == null ? lastBarrier : lastBarrier.withOpenEpoch(rowEpoch);
   }
 
   /** Returns the job's last checkpoint when this reader was opened. */
@@ -292,9 +302,10 @@ public final class LogReader implements AutoCloseable {
       checkNotEnded();
       Work work = callOnLoop(this::takeWork).orElseThrow();
       DecodeStep step = work.step();
+      rowEpoch = work.stepEpoch();
       Barrier barrier = step == null ? work.barrier() : runStep(step, handler);
       if (barrier != null) {
-        deliverBarrier(barrier, handler);
+        deliverBarrier(barrier.withOpenEpochOf(start), handler);
       }
       if (barrier != null || step != null) {
         return true;
@@ -344,6 +355,25 @@ public final class LogReader implements AutoCloseable {
                 .setSinkName(config.consumerName()));
   }
 
+  private OpenReaderResponse openAndCheckPositions(OpenReaderRequest.Builder request) {
+    for (String position : config.positions()) {
+      Positions.findFingerprintEpoch(position).ifPresent(request::addPositionEpochs);
+    }
+    OpenReaderResponse response =
+        sendRequest(Request.newBuilder().setOpenReader(request)).getOpenReader();
+    Map<Long, Long> fingerprintsByEpoch = response.getFingerprintsByEpochMap();
+    for (String position : config.positions()) {
+      Positions.checkHistory(
+          position,
+          request.getSinkId(),
+          vnodes,
+          response.getAcceptedLossesList(),
+          fingerprintsByEpoch);
+      Positions.checkOpenEpoch(position, response.getHeadEpoch(), fingerprintsByEpoch);
+    }
+    return response;
+  }
+
   private Work takeWork() {
     if (wasPaused != session.isPaused()) {
       wasPaused = !wasPaused;
@@ -354,7 +384,8 @@ public final class LogReader implements AutoCloseable {
           wasPaused ? "is paused, and gets no rows until 'sink resume'" : "was resumed");
     }
     Barrier barrier = session.skipEmptyEpochs();
-    return new Work(barrier, barrier == null ? session.takeStep() : null);
+    DecodeStep step = barrier == null ? session.takeStep() : null;
+    return new Work(barrier, step, step == null ? null : session.findOpenEpoch(step));
   }
 
   private @Nullable Barrier runStep(DecodeStep step, Handler handler) {

@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 /**
  * The text of a position: the consumer's id, {@code .HISTORY} after an accepted loss of
  * checkpoints, and {@code /START-END@EPOCH} for each run of vnodes. The fingerprint of the highest
- * epoch's checkpoint may follow in the form of an empty run, which release 0.4.0 ignores.
+ * epoch's checkpoint may follow in the form of an empty run, which release 0.4.0 ignores, and then
+ * an {@link OpenEpoch}.
  */
 final class Positions {
   private static final Pattern RUN_PATTERN = Pattern.compile("(\\d{1,5})-(\\d{1,5})@(\\d{1,18})");
@@ -55,7 +56,11 @@ final class Positions {
   }
 
   static String formatFingerprint(long fingerprint) {
-    return fingerprint == 0 ? "" : FINGERPRINT_PREFIX + (fingerprint >>> FINGERPRINT_SHIFT);
+    return fingerprint == 0 ? "" : FINGERPRINT_PREFIX + shortenFingerprint(fingerprint);
+  }
+
+  static long shortenFingerprint(long fingerprint) {
+    return fingerprint >>> FINGERPRINT_SHIFT;
   }
 
   /** Returns the epoch whose fingerprint {@code position} has, if it has one. */
@@ -134,7 +139,8 @@ final class Positions {
     checkArgument(
         fingerprint == null
             || findFingerprintEpoch(position).orElse(-1) != epoch
-            || (fingerprint != 0 && position.strip().endsWith(formatFingerprint(fingerprint))),
+            || (fingerprint != 0
+                && OpenEpoch.removeFromPosition(position).endsWith(formatFingerprint(fingerprint))),
         LOST_POSITION_MESSAGE,
         position,
         "has another checkpoint for epoch " + epoch);
@@ -146,6 +152,21 @@ final class Positions {
                     LOST_POSITION_MESSAGE,
                     position,
                     "has continued after epoch " + loss.getLastEpoch()));
+  }
+
+  /** Refuses a position whose {@link OpenEpoch} is no checkpoint of the log. */
+  static void checkOpenEpoch(String position, long headEpoch, Map<Long, Long> fingerprintsByEpoch) {
+    OpenEpoch open = OpenEpoch.findInPosition(position).orElse(null);
+    if (open != null) {
+      checkArgument(
+          open.epoch() <= headEpoch, LOST_POSITION_MESSAGE, position, "ends at epoch " + headEpoch);
+      Long fingerprint = fingerprintsByEpoch.get(open.epoch());
+      checkArgument(
+          fingerprint == null || shortenFingerprint(fingerprint) == open.shortFingerprint(),
+          LOST_POSITION_MESSAGE,
+          position,
+          "has another checkpoint for epoch " + open.epoch());
+    }
   }
 
   private static Matcher matchOrigin(String position) {

@@ -159,6 +159,14 @@ public final class ReaderSession {
     return Request.newBuilder().setReportReader(createReport().setCommit(barrier.points));
   }
 
+  /** Returns the checkpoint of {@code step}, unless its fingerprint is unknown. */
+  @Nullable OpenEpoch findOpenEpoch(DecodeStep step) {
+    Long fingerprint = fingerprintsByEpoch.get(step.getFirstEpoch());
+    return fingerprint == null
+        ? null
+        : new OpenEpoch(step.getFirstEpoch(), Positions.shortenFingerprint(fingerprint));
+  }
+
   boolean isPaused() {
     return directives.getPaused();
   }

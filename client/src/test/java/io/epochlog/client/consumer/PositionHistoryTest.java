@@ -63,18 +63,48 @@ class PositionHistoryTest {
     }
   }
 
-  /** {@code LogReader.hasLostRows} depends on this result for the rows within the next epoch. */
   @Test
-  void findsTheEndOfAHistoryThatARestoreHasCutAtThePosition() {
-    String position = formatPosition(0, 5, /* fingerprint= */ 500);
+  void refusesAPositionWithRowsOfAnEpochThatARestoreHasDiscarded() {
+    String position = createBarrier(0, 5, 500).withOpenEpoch(createOpenEpoch(7, -1)).getPosition();
 
-    Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of(5L, 500L, 6L, 999L));
+    Positions.checkOpenEpoch(position, 7, Map.of(7L, -1L));
+    Positions.checkOpenEpoch(position, 20_000, Map.of());
+    assertThatThrownBy(() -> Positions.checkOpenEpoch(position, 6, Map.of()))
+        .hasMessageContaining("ends at epoch 6");
+    for (long other : new long[] {0, 999}) {
+      assertThatThrownBy(() -> Positions.checkOpenEpoch(position, 9, Map.of(7L, other)))
+          .hasMessageContaining("has another checkpoint for epoch 7");
+    }
+  }
 
-    // An expected failure. The module of ExpectedFailure depends on this one.
-    assertThat(Positions.findEndingLoss(position, List.of()))
-        .as(
-            "the known symptom is gone: expect a loss, and remove its line from docs/known-issues.md")
-        .isEmpty();
+  @Test
+  void readsTheBarrierOfAPositionWithAnOpenEpoch() {
+    String position = createBarrier(0, 5, 500).withOpenEpoch(createOpenEpoch(7, 700)).getPosition();
+
+    assertThat(Positions.parseEpochs(List.of(position), "sink", new VnodeRange(0, 3)))
+        .containsExactly(5, -1, -1);
+    assertThat(Positions.findFingerprintEpoch(position)).hasValue(5);
+    Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of(5L, 500L));
+    assertThatThrownBy(
+            () -> Positions.checkHistory(position, "sink", VNODES, List.of(), Map.of(5L, 700L)))
+        .hasMessageContaining("has another checkpoint for epoch 5");
+  }
+
+  @Test
+  void keepsTheLatestOpenEpochUntilABarrierReachesIt() {
+    OpenEpoch latest = createOpenEpoch(7, 700);
+    Barrier start = createBarrier(0, 5, 500).withOpenEpoch(latest);
+
+    Barrier next =
+        createBarrier(0, 6, 600).withOpenEpochOf(start.withOpenEpoch(createOpenEpoch(6, 600)));
+
+    assertThat(OpenEpoch.findInPosition(next.getPosition())).hasValue(latest);
+    assertThat(createBarrier(0, 7, 700).withOpenEpochOf(start).getPosition())
+        .isEqualTo(formatPosition(0, 7, 700));
+  }
+
+  private static OpenEpoch createOpenEpoch(long epoch, long fingerprint) {
+    return new OpenEpoch(epoch, Positions.shortenFingerprint(fingerprint));
   }
 
   private static String formatPosition(long historyId, long epoch) {
@@ -82,8 +112,12 @@ class PositionHistoryTest {
   }
 
   private static String formatPosition(long historyId, long epoch, long fingerprint) {
+    return createBarrier(historyId, epoch, fingerprint).getPosition();
+  }
+
+  private static Barrier createBarrier(long historyId, long epoch, long fingerprint) {
     TruncationPoints.Builder points =
         TruncationPoints.newBuilder().setVnodes(VnodeRanges.toMessage(VNODES)).addEpochs(epoch);
-    return new Barrier("sink", historyId, points.build(), fingerprint).getPosition();
+    return new Barrier("sink", historyId, points.build(), fingerprint);
   }
 }

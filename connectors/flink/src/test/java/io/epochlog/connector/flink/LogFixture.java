@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.core.execution.SavepointFormatType;
@@ -227,6 +228,33 @@ final class LogFixture implements AutoCloseable {
 
   LocalNode getNode(String nodeId) {
     return cluster.getNode(nodeId);
+  }
+
+  /** Returns a copy of every node's data directory, which is taken while no node runs. */
+  Path backUpCluster() throws IOException {
+    Path backup = Files.createTempDirectory(getDirectory(), "backup-");
+    cluster.stopNodes();
+    for (LocalNode node : cluster.getNodes()) {
+      copyDirectory(node.getDataDirectory(), backup.resolve(node.getId().toString()));
+    }
+    cluster.startNodes();
+    return backup;
+  }
+
+  /** Restarts all nodes from a result of {@link #backUpCluster}. */
+  void restoreCluster(Path backup) throws IOException {
+    cluster.stopNodes();
+    for (LocalNode node : cluster.getNodes()) {
+      copyDirectory(backup.resolve(node.getId().toString()), node.getDataDirectory());
+    }
+    cluster.startNodes();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    FileUtils.deleteDirectory(target.toFile());
+    if (Files.exists(source)) {
+      FileUtils.copyDirectory(source.toFile(), target.toFile());
+    }
   }
 
   /** Retries while a task is restarting, and returns the savepoint's path. */

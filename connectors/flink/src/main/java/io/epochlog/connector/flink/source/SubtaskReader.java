@@ -328,6 +328,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     private final List<@Nullable T> records;
     private final int[] vnodes;
     private final long[] sequences;
+    private final Barrier barrier = requireNonNull(reader).getBarrierBeforeRows();
     private int index;
 
     Chunk(RowBatch rows, int fromRow, int toRow) {
@@ -343,6 +344,7 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     public boolean runStep(ReaderOutput<T> output) {
       T record = records.get(index);
       if (record != null) {
+        lastBarrier = barrier;
         requireNonNull(emitter).addRecord(record, vnodes[index], sequences[index]);
       }
       return ++index == vnodes.length;
