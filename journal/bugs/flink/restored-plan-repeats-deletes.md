@@ -10,8 +10,8 @@
 
 **Failed attempt.** The first fix dropped them only behind an upsert source. The tester then showed the wrong count with `debezium-json`, which repeats whole rows.
 
-**Open.** A second run of 0.4.0 goes on dropping the retractions of the first run's rows. Its savepoint and its input can equal those of a first run that gets a repeated delete, and the log does not record where a run began. A second run of this release passes them on, and so also a repeated delete. To drop that, it would have to keep every deleted key in its state forever. The expected failures are `SqlRetractionIT.restoredSecondRunOfRelease04DeletesARowOfTheFirst` and `secondRunSavesARepeatedDeleteOnce`.
+**Open.** A second run of 0.4.0 goes on dropping the retractions of the first run's rows. Its savepoint and its input can equal those of a first run that gets a repeated delete, and the log does not record where a run began. The expected failure is `SqlRetractionIT.restoredSecondRunOfRelease04DeletesARowOfTheFirst`.
 
 **Cost.** None beyond that.
 
-**Test.** `SqlRetractionIT.restoredJobOfRelease04SavesARepeatedDeleteOnce`, which failed before, and `secondRunWithThePlanOfRelease04SavesARepeatedDeleteOnce`.
+**Test.** `SqlRetractionIT.restoredJobOfRelease04SavesARepeatedDeleteOnce`, which failed before, `restoredPlanOfRelease04SavesARepeatedDeleteOnce` and `secondRunWithThePlanOfRelease04SavesARepeatedDeleteOnce`.

@@ -258,7 +258,96 @@ class SqlRetractionIT {
 
     runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
 
+    assertThat(readLog()).containsExactly("+I[1, 10, 0]", "-D[1, 10, 0]");
+  }
+
+  /** The keys 1 and 4294967296 have the same hash code. */
+  @Test
+  void secondRunSavesADeleteOnceThatIsRepeatedAfterARestore() throws Exception {
+    changes = List.of("+I[1, 10, 0]", "+I[4294967296, 20, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes =
+        List.of(
+            "-D[1, 10, 0]",
+            "+I[3, 30, 0]",
+            "-D[3, 30, 0]",
+            "-D[1, 10, 0]",
+            "-D[3, 30, 0]",
+            "-D[4294967296, 20, 0]",
+            "+I[1, 11, 0]",
+            "-D[1, 11, 0]",
+            "+I[3, 31, 0]");
+    stopAtIndex(startJob(COLUMNS, START_WITHOUT_STATE, COPY, 3), 3);
+
+    configuration.setString("parallelism.default", "3");
+    runToEnd(
+        "fees BIGINT, total BIGINT, id BIGINT PRIMARY KEY NOT ENFORCED",
+        "",
+        "SELECT fees, total, id FROM changes");
+
+    assertThat(readCurrentRows()).containsExactly("[3, 31, 0]");
+  }
+
+  /** Its state and its input could also be those of a run that deletes a row of the first. */
+  @Test
+  void secondRunDropsADeleteThatTheFirstHasSaved() throws Exception {
+    changes = List.of("+I[1, 10, 0]", "-D[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("-D[1, 10, 0]");
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
+
     ExpectedFailure.assertFailsWith("-D[1, 10, 0] has a row", this::readCurrentRows);
+  }
+
+  @Test
+  void secondRunThatIgnoresEarlierRowsSavesARepeatedDeleteOnce() throws Exception {
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]", "-D[2, 20, 0]", "-D[2, 20, 0]");
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'sink.ignore-earlier-rows' = 'true'", COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
+  }
+
+  @Test
+  void secondRunIsNotRestoredWithAPlanThatWouldDropItsRetractions() throws Exception {
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]", "-D[1, 10, 0]");
+    stopAtIndex(startJob(COLUMNS, START_WITHOUT_STATE, COPY, 1), 1);
+
+    assertThatThrownBy(() -> runToEnd(COLUMNS, ", 'plan-version' = '0.4'", COPY))
+        .hasStackTraceContaining("set 'plan-version' to '0.5'");
+    runToEnd(COLUMNS, "", COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[2, 20, 0]");
+  }
+
+  @Test
+  void storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion() throws Exception {
+    String inputJobName = jobName;
+    changes = List.of("+I[2, 20, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    submitJob();
+    String outputJobName = jobName;
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    JobClient job = startStoredCopy(inputJobName, START_WITHOUT_STATE + ", 'plan-version' = '0.5'");
+    fixture.waitForJob(outputJobName, status -> status.getSavedRows() == 2);
+    String savepoint = fixture.stopWithSavepoint(job);
+    jobName = inputJobName;
+    changes = List.of("-D[1, 10, 0]", "+I[1, 11, 0]");
+    runToEnd(KEYLESS_COLUMNS, START_WITHOUT_STATE, COPY);
+
+    jobName = outputJobName;
+    configuration.setString("execution.state-recovery.path", savepoint);
+    job = startStoredCopy(inputJobName, "");
+    await().atMost(Duration.ofMinutes(2)).until(() -> readLog().contains("+I[1, 11, 0]"));
+    fixture.stopWithSavepoint(job);
+
+    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[1, 11, 0]", "[2, 20, 0]");
   }
 
   @Test
@@ -336,6 +425,22 @@ class SqlRetractionIT {
     stopAtIndex(startJobOfRelease04(2), 2);
 
     runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
+  }
+
+  /** Debezium sends a tombstone after each delete. */
+  @Test
+  void restoredPlanOfRelease04SavesARepeatedDeleteOnce() throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]", "+I[2, 20, 0]", "-D[2, null, null]", "-D[2, null, null]");
+    stopAtIndex(startJobOfRelease04(2), 2);
+    if (EnvironmentInformation.getVersion().matches("(1|2\\.0)\\..*")) {
+      // The stand-in for that release lacks the normalizer that those versions add.
+      inputMode = ChangelogMode.all();
+    }
+
+    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'plan-version' = '0.4'", COPY);
 
     assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
   }
@@ -468,6 +573,23 @@ class SqlRetractionIT {
     compiling.getConfig().setIdleStateRetention(stateTtl);
     String plan = compiling.compilePlanSql("INSERT INTO t " + query).asJsonString();
     createEnvironmentForStoredPlan().executePlan(PlanReference.fromJsonString(plan)).await();
+  }
+
+  /** Copies the changelog of the job {@code inputJobName} through a stored plan. */
+  private JobClient startStoredCopy(String inputJobName, String options) {
+    StreamTableEnvironment tables =
+        StreamTableEnvironment.create(
+            StreamExecutionEnvironment.createLocalEnvironment(configuration));
+    tables.getConfig().set("table.exec.uid.format", "<type>_<transformation>");
+    createSinkTable(tables, COLUMNS, ", 'sink.insert-only' = 'false'" + options);
+    tables.executeSql(
+        """
+        CREATE TABLE changes (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s',
+          'consumer' = 'reader', 'scan.changelog-mode' = 'retract')
+        """
+            .formatted(COLUMNS, fixture.getConsumerConfigFile(), inputJobName));
+    String plan = tables.compilePlanSql("INSERT INTO t " + COPY).asJsonString();
+    return tables.executePlan(PlanReference.fromJsonString(plan)).getJobClient().orElseThrow();
   }
 
   private StreamTableEnvironment createEnvironmentForStoredPlan() {

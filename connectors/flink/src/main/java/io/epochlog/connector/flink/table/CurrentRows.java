@@ -17,6 +17,7 @@ import org.apache.flink.api.java.tuple.Tuple3;
 import org.apache.flink.runtime.state.KeyedStateBackend;
 import org.apache.flink.runtime.state.VoidNamespace;
 import org.apache.flink.runtime.state.VoidNamespaceSerializer;
+import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,18 @@ final class CurrentRows {
   /** The encoded entry of each key that has the current hash code. */
   private final ValueState<List<Tuple3<byte[], Boolean, List<byte[]>>>> state;
 
+  /** For each retracted key that has the current hash code, an encoded row with only that key. */
+  private final ValueState<List<byte[]>> retractedKeys;
+
   CurrentRows(KeyedStateStore store, Schema schema, TableKey key, TableMapper mapper) {
     this.key = key;
     this.mapper = mapper;
     codec = new HeldRows<>(schema, mapper);
+    retractedKeys =
+        store.getState(
+            new ValueStateDescriptor<>(
+                "retracted-keys",
+                Types.LIST(PrimitiveArrayTypeInfo.BYTE_PRIMITIVE_ARRAY_TYPE_INFO)));
     state =
         store.getState(
             new ValueStateDescriptor<>(
@@ -94,6 +103,25 @@ final class CurrentRows {
     entries.add(
         Tuple3.of(codec.encodeValues(entry.row()), entry.mayPrecedeRetraction(), replacedRows));
     state.update(entries);
+  }
+
+  /** Records that the key of {@code record} was retracted, and returns whether that is new. */
+  boolean addRetractedKey(RowData record) throws IOException {
+    List<byte[]> keys =
+        Objects.requireNonNullElseGet(retractedKeys.value(), () -> new ArrayList<>(1));
+    for (byte[] values : keys) {
+      if (key.hasSameKey(decodeRow(values), record)) {
+        return false;
+      }
+    }
+    GenericRowData keyRow = new GenericRowData(record.getArity());
+    GenericRowData values = (GenericRowData) normalizeRow(record);
+    for (TableColumn column : key.columns()) {
+      keyRow.setField(column.fieldIndex(), values.getField(column.fieldIndex()));
+    }
+    keys.add(codec.encodeValues(keyRow));
+    retractedKeys.update(keys);
+    return true;
   }
 
   /** Returns a copy that equals a row of {@link #removeEntry} exactly if their values are equal. */

@@ -165,7 +165,7 @@ final class EpochlogTableSink implements DynamicTableSink {
         .transform(
             "Retraction generator",
             input.getType(),
-            createGenerator(operators, hasStateTtl, hasAlignedBarriers))
+            createGenerator(operators, nodes, hasStateTtl, hasAlignedBarriers))
         .uid(uid + ": retractions")
         .setParallelism(parallelism)
         .sinkTo(sink)
@@ -175,7 +175,7 @@ final class EpochlogTableSink implements DynamicTableSink {
   }
 
   private RetractionGenerator createGenerator(
-      QueryOperators operators, boolean hasStateTtl, boolean hasAlignedBarriers) {
+      QueryOperators operators, QueryNodes nodes, boolean hasStateTtl, boolean hasAlignedBarriers) {
     PlanVersion version =
         options
             .getOptional(EpochlogTableFactory.PLAN_VERSION)
@@ -194,7 +194,8 @@ final class EpochlogTableSink implements DynamicTableSink {
         /* hasLateRetractions= */ hasUnorderedRanks && version == PlanVersion.V0_5,
         /* hasUpdatesAsDeletes= */ operators.hasJoin(),
         /* canStateExpire= */ hasStateTtl,
-        /* completesRankMoves= */ operators.completesRankMoves(hasAlignedBarriers));
+        /* completesRankMoves= */ operators.completesRankMoves(hasAlignedBarriers),
+        /* mayRepeatRetractions= */ operators.passesSourceRetractions(nodes));
   }
 
   private EpochlogSink<RowData> createSink() {

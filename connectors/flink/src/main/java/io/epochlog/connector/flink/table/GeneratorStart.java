@@ -24,6 +24,7 @@ final class GeneratorStart implements Serializable {
 
   private static final String HAS_ALL_KEYS = "has-all-keys";
   private static final String HAS_UPSERT_PLAN = "has-upsert-plan";
+  private static final String RETRACTS_EARLIER_ROWS = "retracts-earlier-rows";
 
   /** From Flink 2.1, an upsert stream reaches a sink that accepts one without a normalizer. */
   private static final boolean CAN_OMIT_NORMALIZER =
@@ -53,9 +54,6 @@ final class GeneratorStart implements Serializable {
   /** Whether the input's retractions of an earlier run's rows would not reach the generator. */
   private final boolean needsEarlierRun;
 
-  /** Whether an upsert source may lack the normalizer that drops the deletes of absent keys. */
-  private final boolean mayRepeatDeletes;
-
   /** {@code planVersion} is null for a stored plan that does not state it. */
   GeneratorStart(
       ReadableConfig options,
@@ -72,7 +70,6 @@ final class GeneratorStart implements Serializable {
     needsRestoredRows =
         mayLackUpdateBefore || operators.endsWithMaterializer() || operators.hasRank();
     needsEarlierRun = mayLackUpdateBefore || operators.onlyRepairsChangelog();
-    mayRepeatDeletes = mayLackUpdateBefore;
   }
 
   /**
@@ -116,7 +113,22 @@ final class GeneratorStart implements Serializable {
         .getListState(
             new ListStateDescriptor<>("format", Types.ENUM(StateNeedsEpochlog05OrLater.class)))
         .update(List.of(StateNeedsEpochlog05OrLater.FORMAT));
-    return new Result(!flags.get(HAS_ALL_KEYS) && !mayRepeatDeletes, needsMigration);
+    flags.put(RETRACTS_EARLIER_ROWS, mustRetractEarlierRows(flags));
+    return new Result(flags.get(RETRACTS_EARLIER_ROWS), needsMigration);
+  }
+
+  /** A stored plan that does not state its version continues as at its previous start. */
+  private boolean mustRetractEarlierRows(BroadcastState<String, Boolean> flags) throws Exception {
+    if (flags.get(HAS_ALL_KEYS) || ignoresEarlierRows) {
+      return false;
+    }
+    boolean hasRetractedEarlierRows = Boolean.TRUE.equals(flags.get(RETRACTS_EARLIER_ROWS));
+    if (hasRetractedEarlierRows && planVersion == PlanVersion.V0_4) {
+      throw createRefusal(
+          "job %s has rows that the sink's state lacks, and the plan of release 0.4.0 would drop their updates and deletes; set 'plan-version' to '0.5'. If the input changes no earlier row, set 'sink.ignore-earlier-rows' to 'true' instead"
+              .formatted(jobName));
+    }
+    return hasRetractedEarlierRows || planVersion == PlanVersion.V0_5;
   }
 
   private void verifyNewState(boolean hasAllKeys, boolean isRestored) {

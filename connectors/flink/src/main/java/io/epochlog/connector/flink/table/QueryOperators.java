@@ -61,6 +61,21 @@ record QueryOperators(Transformation<?> last) {
         hasAlignedBarriers);
   }
 
+  /** Returns whether a retraction can reach the sink as a source has sent it, perhaps twice. */
+  boolean passesSourceRetractions(QueryNodes nodes) {
+    return passesSourceRetractions(last, nodes);
+  }
+
+  private static boolean passesSourceRetractions(Transformation<?> output, QueryNodes nodes) {
+    if (nodes.insertOnlySources().contains(output)
+        || hasType(output, MATERIALIZER)
+        || UPDATE_PRODUCERS.stream().anyMatch(type -> hasType(output, type))) {
+      return false;
+    }
+    return output.getInputs().isEmpty()
+        || output.getInputs().stream().anyMatch(input -> passesSourceRetractions(input, nodes));
+  }
+
   /** An outer join sends an update as a delete and an insert. */
   boolean hasJoin() {
     return hasOperator("Join") || hasOperator("MultiJoin");

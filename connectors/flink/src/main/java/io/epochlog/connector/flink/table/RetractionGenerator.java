@@ -52,6 +52,9 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
   /** Whether each late retraction precedes the next barrier. */
   private final boolean completesRankMoves;
 
+  /** Whether a source's retractions arrive without an operator that drops the repeated ones. */
+  private final boolean mayRepeatRetractions;
+
   private transient LogLease log;
   private transient TypeSerializer<RowData> serializer;
   private transient CurrentRows currentRows;
@@ -71,7 +74,8 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
       boolean hasLateRetractions,
       boolean hasUpdatesAsDeletes,
       boolean canStateExpire,
-      boolean completesRankMoves) {
+      boolean completesRankMoves,
+      boolean mayRepeatRetractions) {
     this.address = address;
     this.key = key;
     this.mapper = mapper;
@@ -80,6 +84,7 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     this.hasUpdatesAsDeletes = hasUpdatesAsDeletes;
     this.canStateExpire = canStateExpire;
     this.completesRankMoves = completesRankMoves;
+    this.mayRepeatRetractions = mayRepeatRetractions;
   }
 
   @Override
@@ -128,9 +133,14 @@ final class RetractionGenerator extends AbstractStreamOperator<RowData>
     CurrentRows.Entry former = currentRows.removeEntry(record);
     if (record.getRowKind() == RowKind.INSERT || record.getRowKind() == RowKind.UPDATE_AFTER) {
       addRow(record, former);
-    } else if (former != null) {
+      return;
+    }
+    // An earlier run has left at most one row of a key, which its first retraction removes.
+    boolean mayHaveEarlierRow =
+        retractsEarlierRows && (!mayRepeatRetractions || currentRows.addRetractedKey(record));
+    if (former != null) {
       applyRetraction(record, former);
-    } else if (retractsEarlierRows) {
+    } else if (mayHaveEarlierRow) {
       retractRow(serializer.copy(record), record.getRowKind());
     }
   }
