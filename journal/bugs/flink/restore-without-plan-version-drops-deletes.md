@@ -10,4 +10,4 @@
 
 **Cost.** One flag in the state.
 
-**Test.** `SqlRetractionIT.storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion` and `secondRunIsNotRestoredWithAPlanThatWouldDropItsRetractions`. Both failed before.
+**Test.** `SqlSecondRunIT.storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion` and `secondRunIsNotRestoredWithAPlanThatWouldDropItsRetractions`. Both failed before.

@@ -2,46 +2,28 @@ package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.epochlog.testing.ExpectedFailure;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.functions.KeySelector;
-import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.runtime.util.EnvironmentInformation;
-import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.PlanReference;
-import org.apache.flink.table.api.Schema;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
 import org.apache.flink.table.connector.ChangelogMode;
 import org.apache.flink.table.data.GenericRowData;
 import org.apache.flink.table.data.RowData;
-import org.apache.flink.types.Row;
-import org.apache.flink.types.RowKind;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/**
- * The changelog that the SQL sink saves for a table with a primary key. A change is written as
- * Flink prints it, such as {@code -U[1, 10, 0]}.
- */
+/** The changelog that the SQL sink saves for a table with a primary key. */
 @Timeout(300)
 @Tag("oldest-flink")
-class SqlRetractionIT {
-  private static final String KEYLESS_COLUMNS = "id BIGINT NOT NULL, total BIGINT, fees BIGINT";
-  private static final String COLUMNS = KEYLESS_COLUMNS + ", PRIMARY KEY (id) NOT ENFORCED";
-  private static final String COPY = "SELECT * FROM changes";
+class SqlRetractionIT extends SqlRetractionFixture {
   private static final String SUMS = "SELECT id, SUM(total), SUM(fees) FROM changes GROUP BY id";
   private static final String LIMITED_TOTALS =
       """
@@ -59,33 +41,6 @@ class SqlRetractionIT {
         SELECT id, total, id_rank FROM (SELECT *,
           ROW_NUMBER() OVER (PARTITION BY fees ORDER BY total DESC) AS id_rank FROM changes) WHERE id_rank <= 2
         """;
-  private static final String START_WITHOUT_STATE = ", 'sink.start-without-state' = 'true'";
-  private static final int END_OF_INPUT = Integer.MAX_VALUE;
-
-  @AutoClose private static LogFixture fixture;
-
-  private final Configuration configuration = LogFixture.createFlinkConfiguration();
-  private String jobName;
-  private List<String> changes = List.of();
-  private ChangelogMode inputMode = ChangelogMode.all();
-
-  @BeforeAll
-  static void startCluster() throws IOException {
-    fixture = new LogFixture();
-  }
-
-  @BeforeEach
-  void submitJob() throws IOException {
-    configuration.setString("table.exec.sink.require-on-conflict", "false");
-    jobName =
-        fixture.submitJob(
-            "1GiB",
-            """
-            schema: {key: [id], columns: [{name: id, type: int64}, {name: total, type: int64}, {name: fees, type: int64}]}
-            sinks: [{name: local, type: sqlite, path: %s.db, table: t}, {name: reader, type: consumer}]
-            """
-                .formatted(fixture.getNextJobName()));
-  }
 
   @Test
   void joinRetractsARowThatStopsMeetingItsCondition() throws Exception {
@@ -259,95 +214,6 @@ class SqlRetractionIT {
     runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
 
     assertThat(readLog()).containsExactly("+I[1, 10, 0]", "-D[1, 10, 0]");
-  }
-
-  /** The keys 1 and 4294967296 have the same hash code. */
-  @Test
-  void secondRunSavesADeleteOnceThatIsRepeatedAfterARestore() throws Exception {
-    changes = List.of("+I[1, 10, 0]", "+I[4294967296, 20, 0]");
-    runToEnd(COLUMNS, "", COPY);
-    changes =
-        List.of(
-            "-D[1, 10, 0]",
-            "+I[3, 30, 0]",
-            "-D[3, 30, 0]",
-            "-D[1, 10, 0]",
-            "-D[3, 30, 0]",
-            "-D[4294967296, 20, 0]",
-            "+I[1, 11, 0]",
-            "-D[1, 11, 0]",
-            "+I[3, 31, 0]");
-    stopAtIndex(startJob(COLUMNS, START_WITHOUT_STATE, COPY, 3), 3);
-
-    configuration.setString("parallelism.default", "3");
-    runToEnd(
-        "fees BIGINT, total BIGINT, id BIGINT PRIMARY KEY NOT ENFORCED",
-        "",
-        "SELECT fees, total, id FROM changes");
-
-    assertThat(readCurrentRows()).containsExactly("[3, 31, 0]");
-  }
-
-  /** Its state and its input could also be those of a run that deletes a row of the first. */
-  @Test
-  void secondRunDropsADeleteThatTheFirstHasSaved() throws Exception {
-    changes = List.of("+I[1, 10, 0]", "-D[1, 10, 0]");
-    runToEnd(COLUMNS, "", COPY);
-    changes = List.of("-D[1, 10, 0]");
-
-    runToEnd(COLUMNS, START_WITHOUT_STATE, COPY);
-
-    ExpectedFailure.assertFailsWith("-D[1, 10, 0] has a row", this::readCurrentRows);
-  }
-
-  @Test
-  void secondRunThatIgnoresEarlierRowsSavesARepeatedDeleteOnce() throws Exception {
-    changes = List.of("+I[1, 10, 0]");
-    runToEnd(COLUMNS, "", COPY);
-    changes = List.of("+I[2, 20, 0]", "-D[2, 20, 0]", "-D[2, 20, 0]");
-
-    runToEnd(COLUMNS, START_WITHOUT_STATE + ", 'sink.ignore-earlier-rows' = 'true'", COPY);
-
-    assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
-  }
-
-  @Test
-  void secondRunIsNotRestoredWithAPlanThatWouldDropItsRetractions() throws Exception {
-    changes = List.of("+I[1, 10, 0]");
-    runToEnd(COLUMNS, "", COPY);
-    changes = List.of("+I[2, 20, 0]", "-D[1, 10, 0]");
-    stopAtIndex(startJob(COLUMNS, START_WITHOUT_STATE, COPY, 1), 1);
-
-    assertThatThrownBy(() -> runToEnd(COLUMNS, ", 'plan-version' = '0.4'", COPY))
-        .hasStackTraceContaining("set 'plan-version' to '0.5'");
-    runToEnd(COLUMNS, "", COPY);
-
-    assertThat(readCurrentRows()).containsExactly("[2, 20, 0]");
-  }
-
-  @Test
-  void storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion() throws Exception {
-    String inputJobName = jobName;
-    changes = List.of("+I[2, 20, 0]");
-    runToEnd(COLUMNS, "", COPY);
-    submitJob();
-    String outputJobName = jobName;
-    changes = List.of("+I[1, 10, 0]");
-    runToEnd(COLUMNS, "", COPY);
-    JobClient job = startStoredCopy(inputJobName, START_WITHOUT_STATE + ", 'plan-version' = '0.5'");
-    fixture.waitForJob(outputJobName, status -> status.getSavedRows() == 2);
-    String savepoint = fixture.stopWithSavepoint(job);
-    jobName = inputJobName;
-    changes = List.of("-D[1, 10, 0]", "+I[1, 11, 0]");
-    runToEnd(KEYLESS_COLUMNS, START_WITHOUT_STATE, COPY);
-
-    jobName = outputJobName;
-    configuration.setString("execution.state-recovery.path", savepoint);
-    job = startStoredCopy(inputJobName, "");
-    await().atMost(Duration.ofMinutes(2)).until(() -> readLog().contains("+I[1, 11, 0]"));
-    fixture.stopWithSavepoint(job);
-
-    assertThat(readCurrentRows()).containsExactlyInAnyOrder("[1, 11, 0]", "[2, 20, 0]");
   }
 
   @Test
@@ -535,61 +401,12 @@ class SqlRetractionIT {
     changes = List.of(inserts);
   }
 
-  private void runToEnd(String columns, String options, String query) throws Exception {
-    startJob(columns, options, query, END_OF_INPUT).getJobExecutionResult().get();
-  }
-
-  private void runAndStop(String columns, String query, int index) {
-    stopAtIndex(startJob(columns, "", query, index), index);
-  }
-
-  private void stopAtIndex(JobClient job, int index) {
-    await().atMost(Duration.ofMinutes(2)).until(() -> IndexSource.getCheckpointedIndex() == index);
-    configuration.setString("execution.state-recovery.path", fixture.stopWithSavepoint(job));
-  }
-
-  private JobClient startJob(String columns, String options, String query, int idleIndex) {
-    StreamExecutionEnvironment environment =
-        StreamExecutionEnvironment.createLocalEnvironment(configuration);
-    StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
-    Schema.Builder schema =
-        Schema.newBuilder()
-            .column("id", "BIGINT NOT NULL")
-            .column("total", "BIGINT")
-            .column("fees", "BIGINT");
-    if (!inputMode.containsOnly(RowKind.INSERT)) {
-      schema.primaryKey("id");
-    }
-    tables.createTemporaryView(
-        "changes",
-        tables.fromChangelogStream(addChanges(environment, idleIndex), schema.build(), inputMode));
-    createSinkTable(tables, columns, options);
-    return tables.executeSql("INSERT INTO t " + query).getJobClient().orElseThrow();
-  }
-
   /** {@code stateTtl} is set only while the plan is compiled. */
   private void runStoredPlan(String query, Duration stateTtl) throws Exception {
     StreamTableEnvironment compiling = createEnvironmentForStoredPlan();
     compiling.getConfig().setIdleStateRetention(stateTtl);
     String plan = compiling.compilePlanSql("INSERT INTO t " + query).asJsonString();
     createEnvironmentForStoredPlan().executePlan(PlanReference.fromJsonString(plan)).await();
-  }
-
-  /** Copies the changelog of the job {@code inputJobName} through a stored plan. */
-  private JobClient startStoredCopy(String inputJobName, String options) {
-    StreamTableEnvironment tables =
-        StreamTableEnvironment.create(
-            StreamExecutionEnvironment.createLocalEnvironment(configuration));
-    tables.getConfig().set("table.exec.uid.format", "<type>_<transformation>");
-    createSinkTable(tables, COLUMNS, ", 'sink.insert-only' = 'false'" + options);
-    tables.executeSql(
-        """
-        CREATE TABLE changes (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s',
-          'consumer' = 'reader', 'scan.changelog-mode' = 'retract')
-        """
-            .formatted(COLUMNS, fixture.getConsumerConfigFile(), inputJobName));
-    String plan = tables.compilePlanSql("INSERT INTO t " + COPY).asJsonString();
-    return tables.executePlan(PlanReference.fromJsonString(plan)).getJobClient().orElseThrow();
   }
 
   private StreamTableEnvironment createEnvironmentForStoredPlan() {
@@ -601,12 +418,6 @@ class SqlRetractionIT {
     createSinkTable(tables, COLUMNS, ", 'sink.insert-only' = 'false', 'plan-version' = '0.5'");
     tables.createTemporarySystemFunction("read_clock", FakeClock.class);
     return tables;
-  }
-
-  private void createSinkTable(StreamTableEnvironment tables, String columns, String options) {
-    tables.executeSql(
-        "CREATE TABLE t (%s) WITH ('connector' = 'epochlog', 'config' = '%s', 'job' = '%s'%s)"
-            .formatted(columns, fixture.getConfigFile(), jobName, options));
   }
 
   /** Has the operator ids and the state of that release's SQL sink. */
@@ -635,46 +446,5 @@ class SqlRetractionIT {
                 .withStartWithoutState())
         .uid(uid);
     return environment.executeAsync();
-  }
-
-  private DataStream<Row> addChanges(StreamExecutionEnvironment environment, int idleIndex) {
-    List<String> texts = changes;
-    return IndexSource.addSource(environment, texts.size(), idleIndex)
-        .map(
-            index -> parseChange(texts.get(index.intValue())),
-            Types.ROW_NAMED(
-                new String[] {"id", "total", "fees"}, Types.LONG, Types.LONG, Types.LONG))
-        .setParallelism(1);
-  }
-
-  private static Row parseChange(String text) {
-    return Row.ofKind(
-        Stream.of(RowKind.values())
-            .filter(kind -> text.startsWith(kind.shortString()))
-            .findAny()
-            .orElseThrow(),
-        Stream.of(text.substring(3, text.length() - 1).split(", ", -1))
-            .map(value -> value.equals("null") ? null : Long.valueOf(value))
-            .toArray());
-  }
-
-  private List<String> readLog() throws InterruptedException {
-    return fixture.readRows(jobName, "reader").stream().map(Row::toString).toList();
-  }
-
-  /** Checks that each retraction has a present row, and that no key ever has two. */
-  private List<String> readCurrentRows() throws InterruptedException {
-    List<String> rows = new ArrayList<>();
-    for (String change : readLog()) {
-      String row = change.substring(2);
-      if (change.startsWith("+")) {
-        String keyPrefix = row.substring(0, row.indexOf(' '));
-        assertThat(rows).as("before %s", change).noneMatch(other -> other.startsWith(keyPrefix));
-        rows.add(row);
-      } else {
-        assertThat(rows.remove(row)).as("%s has a row", change).isTrue();
-      }
-    }
-    return rows;
   }
 }
