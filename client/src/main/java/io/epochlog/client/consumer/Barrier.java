@@ -12,7 +12,7 @@ public final class Barrier {
   final TruncationPoints points;
 
   /** That of the checkpoint of the highest epoch, or 0 if it is unknown. */
-  private final long fingerprint;
+  final long fingerprint;
 
   private final @Nullable OpenEpoch openEpoch;
 

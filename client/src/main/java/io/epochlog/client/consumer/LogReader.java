@@ -320,6 +320,7 @@ public final class LogReader implements AutoCloseable {
    * Records durably that the application no longer needs this reader's rows before {@code barrier}.
    * An earlier barrier than the last committed one has no effect. A barrier that another reader has
    * delivered, and this one has not reached, is committed and ends this reader with {@code FENCED}.
+   * One whose checkpoint a restore has discarded is refused with that code.
    */
   public void commitBarrier(Barrier barrier) {
     checkArgument(barrier.sinkId.equals(id.getSinkId()), "the barrier belongs to another consumer");

@@ -156,7 +156,15 @@ public final class ReaderSession {
 
   /** Returns the request that commits {@code barrier}. Thread-safe. */
   public Request.Builder createCommit(Barrier barrier) {
-    return Request.newBuilder().setReportReader(createReport().setCommit(barrier.points));
+    ReportReaderRequest.Builder report = createReport().setCommit(barrier.points);
+    if (barrier.fingerprint != 0) {
+      // Another reader may have delivered the barrier before a restore of the whole cluster.
+      report.addObservedCheckpoints(
+          ObservedCheckpoint.newBuilder()
+              .setEpoch(Collections.max(barrier.points.getEpochsList()))
+              .setFingerprint(barrier.fingerprint));
+    }
+    return Request.newBuilder().setReportReader(report);
   }
 
   /** Returns the checkpoint of {@code step}, unless its fingerprint is unknown. */

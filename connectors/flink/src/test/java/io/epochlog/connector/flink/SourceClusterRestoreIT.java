@@ -4,13 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.consumer.Barrier;
+import io.epochlog.client.consumer.LogReader;
+import io.epochlog.client.consumer.ReaderConfig;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.connector.flink.source.EpochlogSource;
 import io.epochlog.core.row.Operation;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** The source's state lies within an epoch, and the whole cluster is restored from a backup. */
+/** The state of a source or of its reader outlives a restore of the whole cluster. */
 @Timeout(300)
 class SourceClusterRestoreIT {
   private static final int EPOCH_ROW_COUNT = 20_000;
@@ -94,6 +101,55 @@ class SourceClusterRestoreIT {
 
     assertThat(EMITTED_IDS.stream().sorted())
         .isEqualTo(LongStream.range(0, 2 * EPOCH_ROW_COUNT).boxed().toList());
+  }
+
+  /** Both histories have the same sequences, so no later reader would notice a gap. */
+  @Test
+  void newReaderCommitsNoBarrierOfADiscardedEpoch() throws Exception {
+    Path backup = fixture.backUpCluster();
+    commitEpoch(0, 1);
+    Barrier discarded = readFirstBarrier();
+    fixture.restoreCluster(backup);
+    commitEpoch(0, 1);
+    commitEpoch(1, 1);
+
+    try (LogReader reader = openReader()) {
+      assertThatThrownBy(() -> reader.commitBarrier(discarded))
+          .isInstanceOfSatisfying(
+              RpcException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.FENCED));
+    }
+
+    assertThat(fixture.readRows(jobName, "reader")).hasSize(2);
+    Barrier saved = readFirstBarrier();
+    try (LogReader reader = openReader()) {
+      reader.commitBarrier(saved);
+    }
+    assertThat(fixture.readRows(jobName, "reader")).hasSize(1);
+  }
+
+  private LogReader openReader() throws InterruptedException {
+    return LogReader.open(
+        ReaderConfig.create(Path.of(fixture.getConsumerConfigFile()), jobName, "reader"));
+  }
+
+  private Barrier readFirstBarrier() throws InterruptedException {
+    List<Barrier> barriers = new ArrayList<>();
+    LogReader.Handler handler =
+        new LogReader.Handler() {
+          @Override
+          public void handleRows(RowBatch rows) {}
+
+          @Override
+          public void handleBarrier(Barrier barrier) {
+            barriers.add(barrier);
+          }
+        };
+    try (LogReader reader = openReader()) {
+      while (barriers.isEmpty()) {
+        reader.pollRows(Duration.ofSeconds(1), handler);
+      }
+    }
+    return barriers.get(0);
   }
 
   private void commitEpoch(long firstId, int rowCount) throws InterruptedException {
