@@ -10,9 +10,9 @@
 
 **Open.** No commit happens if the job ends between two restarts, or if no coordinator answers for 60 s. With a checkpoint directory, the successor then finds the same requests in the log and the same empty directory as after a checkpoint that never completed. To commit would deliver rows that were never saved, and to refuse would stop the successor of most failed jobs. Without a directory the successor is refused, which is right for a checkpoint that may have completed. The expected failure is `CancellationIT.commitsACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns`.
 
-With `web.checkpoints.history: 0` the job manager records no completion or abort, so the same holds at every cancellation. An independent model tester of the fix found that by the refusal. Giving the checkpoint up unseen would bring the loss back. The expected failure is `PredecessorRestoreIT.jobWithoutACheckpointHistoryStartsAgainAfterItsCancellation`.
+**Without a history.** An independent model tester of the fix found that a successor was refused with `web.checkpoints.history: 0`. We then assumed that Flink records no completion either, and listed a loss. A test on Flink 1.20.3 and 2.3.0 disproved that: only aborts are missing. So the statistics name the last completed checkpoint, but nothing proved that they were current, because Flink returns the previous ones while another thread updates them. The sink now asks the ending job for a checkpoint, which Flink rejects and counts. Statistics with that higher count are current. `PredecessorRestoreIT.jobWithoutACheckpointHistoryStartsAgainAfterItsCancellation` was the expected failure, and `CancellationIT.commitsACompletedCheckpointWithoutACheckpointHistory` checks Flink's record of the completion. It costs such a job one more request, and one more failed checkpoint in its counters.
 
-**No bug.** The same tester counted 3 to 36 duplicates for each job whose successors had no state. With a checkpoint directory, 0.4.0 had 2 to 33. After the fix, four jobs had 4 to 1,843, and missed no row. From reading: a checkpoint may lie within a source's epoch, and the source commits only whole epochs. `sink.start-without-state` is for new input, and the manual now names the repetition.
+**No bug.** The same tester counted 3 to 36 duplicates for each job whose successors had no state. With a checkpoint directory, 0.4.0 had 2 to 33. After the fix, four jobs had 4 to 1,843, and missed no row. From reading: a checkpoint may lie within a source's epoch, and the source commits only whole epochs. The cancellation can also overtake the source's completion notice, while the sink now commits that checkpoint, which repeats a whole interval. The script of that run is lost, so neither cause is confirmed for the 1,843. No promise covers them: a row is written exactly once only through a restore of the newest checkpoint, and a source without state starts at its consumer's last commit. `sink.start-without-state` is for new input, and the manual now names the repetition.
 
 **Cost.** Two requests to the job manager and up to three to the coordinator when such a job ends. While no coordinator answers, they delay a cancellation by up to 60 s. That now includes jobs with a checkpoint directory.
 

@@ -41,6 +41,7 @@ record JobTermination(long lastCompletedId, boolean isFinal) {
         return Optional.empty();
       }
       // The change to that status has aborted all checkpoints in progress.
+      long failedCountWithoutHistory = Long.MAX_VALUE;
       for (int requestCount = 1; ; requestCount++) {
         CheckpointStatsSnapshot statistics =
             (CheckpointStatsSnapshot) callJobManager(task, "requestCheckpointStats");
@@ -48,16 +49,36 @@ record JobTermination(long lastCompletedId, boolean isFinal) {
         if (termination.isFinal()) {
           return Optional.of(termination);
         }
+        if (requestCount == 1 && statistics.getHistory().getCheckpoints().isEmpty()) {
+          failedCountWithoutHistory = statistics.getCounts().getNumberOfFailedCheckpoints();
+          provokeFailedCheckpoint(task);
+        } else if (statistics.getCounts().getNumberOfFailedCheckpoints()
+            > failedCountWithoutHistory) {
+          return Optional.of(new JobTermination(termination.lastCompletedId(), true));
+        }
         if (requestCount == MAX_STATISTICS_REQUEST_COUNT) {
           LOG.warn(
-              "The job manager does not report whether checkpoint {} has completed; web.checkpoints.history must not be 0",
-              lastBarrierId);
+              "The job manager does not report whether checkpoint {} has completed", lastBarrierId);
           return Optional.of(termination);
         }
       }
     } catch (ReflectiveOperationException | ExecutionException failure) {
       LOG.warn("Cannot determine whether the job will restart", failure);
       return Optional.empty();
+    }
+  }
+
+  /**
+   * With {@code web.checkpoints.history} set to 0, Flink records completions and no aborts. An
+   * ending job rejects a new checkpoint and counts that, so statistics with a higher count were
+   * computed after the change of its status.
+   */
+  private static void provokeFailedCheckpoint(Environment task)
+      throws ReflectiveOperationException, InterruptedException {
+    try {
+      callJobManager(task, "triggerCheckpoint");
+    } catch (ExecutionException rejection) {
+      LOG.debug("The job manager has rejected a checkpoint of the ending job", rejection);
     }
   }
 
@@ -82,6 +103,7 @@ record JobTermination(long lastCompletedId, boolean isFinal) {
     Method request =
         Arrays.stream(JobMasterGateway.class.getMethods())
             .filter(method -> method.getName().equals(methodName))
+            .filter(method -> method.getParameterCount() == 1)
             .findAny()
             .orElseThrow(NoSuchMethodException::new);
     // Flink 1.20 has its own class for the timeout.

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterators;
+import io.epochlog.client.embedded.LogClient;
 import io.epochlog.testing.ExpectedFailure;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -60,6 +62,33 @@ class CancellationIT extends CountingJobFixture {
   }
 
   @Test
+  @Tag("oldest-flink")
+  void commitsACompletedCheckpointWithoutACheckpointHistory() throws Exception {
+    setCheckpointDirectory();
+    configuration.setString("web.checkpoints.history", "0");
+    JobClient job = startGatedJob(/* failsAtCompletion= */ false);
+
+    completeCheckpointWithoutCommit(job, this::hasPreparedCheckpoint);
+    cancelJob(job);
+
+    assertSuccessorAddsItsRows();
+  }
+
+  @Test
+  void commitsNoAbortedCheckpointWithoutACheckpointHistory() throws Exception {
+    setCheckpointDirectory();
+    configuration.setString("web.checkpoints.history", "0");
+    JobClient job = startGatedJob(/* failsAtCompletion= */ false);
+    CompletableFuture<String> unused = getMiniCluster(job).triggerCheckpoint(job.getJobID());
+    waitUntil(this::hasPreparedCheckpoint);
+
+    cancelJob(job);
+
+    ROW_COUNT.set(0);
+    assertSuccessorAddsItsRows();
+  }
+
+  @Test
   void commitsACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns() throws Exception {
     setCheckpointDirectory();
     JobClient job = completeCheckpointWithoutCommit(/* failsAtCompletion= */ true);
@@ -77,6 +106,22 @@ class CancellationIT extends CountingJobFixture {
 
   /** Returns a job whose only completed checkpoint has {@link #ROW_COUNT} rows. */
   private JobClient completeCheckpointWithoutCommit(boolean failsAtCompletion) throws Exception {
+    JobClient job = startGatedJob(failsAtCompletion);
+    completeCheckpointWithoutCommit(job, () -> lacksOneAcknowledgement(job));
+    return job;
+  }
+
+  /** {@code hasCommitterSnapshot} returns whether that task has begun its snapshot. */
+  private static void completeCheckpointWithoutCommit(
+      JobClient job, Callable<Boolean> hasCommitterSnapshot) throws Exception {
+    CompletableFuture<String> completion = getMiniCluster(job).triggerCheckpoint(job.getJobID());
+    waitUntil(hasCommitterSnapshot);
+    blockCommitterTask(job);
+    SNAPSHOT_PERMITS.release();
+    completion.get();
+  }
+
+  private JobClient startGatedJob(boolean failsAtCompletion) throws Exception {
     ROW_COUNT.set(0);
     configuration.setString("execution.checkpointing.interval", "1000h");
     configuration.setString("execution.checkpointing.min-pause", "1000h");
@@ -92,19 +137,21 @@ class CancellationIT extends CountingJobFixture {
     JobClient job = environment.executeAsync();
     waitUntil(() -> ROW_COUNT.get() > 0);
     waitForTasks(job, state -> state == ExecutionState.RUNNING);
-    CompletableFuture<String> completion = getMiniCluster(job).triggerCheckpoint(job.getJobID());
-    waitUntil(
-        () -> {
-          List<AbstractCheckpointStats> checkpoints =
-              fetchGraph(job).getCheckpointStatsSnapshot().getHistory().getCheckpoints();
-          return !checkpoints.isEmpty()
-              && checkpoints.get(0).getNumberOfAcknowledgedSubtasks()
-                  == checkpoints.get(0).getNumberOfSubtasks() - 1;
-        });
-    blockCommitterTask(job);
-    SNAPSHOT_PERMITS.release();
-    completion.get();
     return job;
+  }
+
+  private static boolean lacksOneAcknowledgement(JobClient job) throws Exception {
+    List<AbstractCheckpointStats> checkpoints =
+        fetchGraph(job).getCheckpointStatsSnapshot().getHistory().getCheckpoints();
+    return !checkpoints.isEmpty()
+        && checkpoints.get(0).getNumberOfAcknowledgedSubtasks()
+            == checkpoints.get(0).getNumberOfSubtasks() - 1;
+  }
+
+  private boolean hasPreparedCheckpoint() {
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName)) {
+      return !log.createSession("test", 1).fetchHead(1).pendingLocations().isEmpty();
+    }
   }
 
   /** Keeps that task from handling a completion notice before it is cancelled. */

@@ -7,7 +7,6 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.rpc.proto.CheckpointLocation;
-import io.epochlog.testing.ExpectedFailure;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,14 +120,16 @@ class PredecessorRestoreIT extends CountingJobFixture {
     fixture.assertExactOutput(jobName, 100);
   }
 
-  /** Without a history, the job manager reports no checkpoint as completed or aborted. */
+  /** Without a history, the job manager reports no checkpoint as aborted. */
   @Test
+  @Tag("oldest-flink")
   void jobWithoutACheckpointHistoryStartsAgainAfterItsCancellation() throws Exception {
     configuration.setString("web.checkpoints.history", "0");
     endTasksDuringFirstCheckpoint(PredecessorRestoreIT::cancelJob);
 
-    ExpectedFailure.assertFailsWith(
-        REFUSAL, () -> startJob(100, 100_000, createSink()).getJobExecutionResult().get());
+    startJob(100, 100_000, createSink()).getJobExecutionResult().get();
+
+    fixture.assertExactOutput(jobName, 100);
   }
 
   /** Only the job manager's memory could hold that checkpoint, so its restart may need it. */
