@@ -20,7 +20,7 @@ Three other designs were rejected. A stop of the replay alone does not restore t
 
 The first version ranked a sink whose record the backup lacks below all others. An independent model tester let the later sink leave the table too, and its replay was then overwritten. Such a record now follows those of the backup. If both are lost, nothing orders them, and the second replay stops. The test of that showed that a SQLite table loses a sink's id when the sink leaves it, so records are now matched by name too.
 
-That version let a replay pass a sink whose record the backup had kept. A model's review suspected two losses, and a test reproduced two. A sink has had the table before and after another, the backup has only its first period, and it replays first. The other sink then overwrote its rows, whether the backup lacked that sink's record or had one without a commit. The store looks the same if the first sink had the table only once, so both cases now stop: a kept record counts from its sink's replay.
+That version let a replay pass a sink whose record the backup had kept. A model's review suspected two losses, and a test reproduced two; an independent model tester showed the first on real processes. A sink has had the table before and after another, the backup has only its first period, and it replays first. The other sink then overwrote its rows, whether the backup lacked that sink's record or had one without a commit. The store looks the same if the first sink had the table only once, so both cases now stop: a kept record counts from its sink's replay.
 
 ## Cost
 

@@ -32,7 +32,7 @@ directly after a restore have no stop yet.
 
 ## A shard failed just before or after the command
 
-**Found by** a model's review of that fix, as a suspicion. A scripted coordinator reproduced it.
+**Found by** a model's review of that fix, as a suspicion. An independent model tester then doubled 440 rows on real processes, with the command 1 s after the only worker had stopped.
 
 **Cause.** A worker that has stopped within the session timeout still counts as connected, and a shard can also fail after the command. The flags then stayed armed until it returned. No check at the time of the command can exclude that.
 

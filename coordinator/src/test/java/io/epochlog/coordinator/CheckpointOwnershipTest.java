@@ -279,6 +279,19 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
     assertRows(1, 0);
   }
 
+  /** No client sends this, but every member must apply it as release 0.4.0 does. */
+  @Test
+  void releasesARepeatedOutputOnceIfItsCheckpointNamesACutTwice() {
+    commitWholeOutput(FIRST_RUN, 2);
+    StagedCutMessage cut = openWriter(FIRST_RUN).stageCut(1);
+    long blobId = coordinator.getState().getBlobs().listOpenBlobs(getLog()).getFirst().getBlobId();
+    ExternalCheckpoint repeated = createNext(fetchStart(FIRST_RUN), cut);
+
+    commitCheckpoint(repeated.toBuilder().addSegments(cut).setEndsRun(true).build());
+
+    assertThat(coordinator.getState().getBlobs().findBlob(blobId).getStagedCutCount()).isZero();
+  }
+
   @Test
   void startWithoutStateAddsAnOrderBarrier() {
     commitWholeOutput(FIRST_RUN, 1);

@@ -478,6 +478,7 @@ public final class ExternalLog {
         committedRowCount,
         countWrittenRows(repeated));
     repeated.stream()
+        .distinct()
         .filter(attempt -> attempt.getLastCommittedCut() == 0)
         .forEach(reclaimer::discardAttempt);
   }
