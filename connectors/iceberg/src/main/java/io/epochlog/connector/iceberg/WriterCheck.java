@@ -79,7 +79,7 @@ final class WriterCheck {
       Optional<JobRecord> accepted =
           isExempt(base, own)
               ? Optional.of(OwnershipChecks.fetchExemptJob(claim))
-              : own.map(RecordedWriter::input);
+              : own.or(() -> findReplacedWriter(base)).map(RecordedWriter::input);
       JobRecord job = OwnershipChecks.fetchJob(claim);
       if (!isCurrent(own, OwnershipChecks.computeDigest(job))) {
         checkOtherWriters(base, job, accepted);
@@ -114,6 +114,14 @@ final class WriterCheck {
       }
       comparedProperties.put(otherId, property);
     }
+  }
+
+  /** Returns the record of the last replaced sink that has written the table. */
+  private Optional<RecordedWriter> findReplacedWriter(TableMetadata base) {
+    return claim.predecessors().stream()
+        .filter(former -> former.kind().isReplaced())
+        .flatMap(former -> RecordedWriter.readProperty(base, former.sinkId().toString()).stream())
+        .findFirst();
   }
 
   private boolean isCurrent(Optional<RecordedWriter> own, long inputDigest) {

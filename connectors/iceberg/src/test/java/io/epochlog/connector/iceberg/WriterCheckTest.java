@@ -111,6 +111,22 @@ class WriterCheckTest {
   }
 
   @Test
+  void checksOnlyTheInputThatAReplacementWithItsOwnProgressAdds() throws Exception {
+    FakeJob live = submitJob(cluster, "a");
+    live.recordStartSplits();
+    commitRow(live, 2);
+    commitRow(submitJob(cluster, "a", "c"), 1);
+
+    live.replaceSink(options, ReplacementKind.REPLACED);
+    commitRow(live, 3);
+
+    live.addSplit("c");
+    live.replaceSink(options, ReplacementKind.REPLACED);
+    assertStops(() -> claimTable(live), "would replay split c");
+    assertIds(1L, 2L, 3L);
+  }
+
+  @Test
   void stopsASinkWithStartSplitsAtInputAfterThem() throws Exception {
     FakeJob live = submitJob(cluster, "a");
     live.recordStartSplits();

@@ -126,7 +126,9 @@ final class KeySpaceOwnership {
       return true;
     }
     JobRecord job = OwnershipChecks.fetchJob(claim);
-    Optional<JobRecord> accepted = own.isPresent() ? own.get().readInput(client) : Optional.empty();
+    Optional<RecordedWriter> continued = own.or(() -> findReplacedWriter(others));
+    Optional<JobRecord> accepted =
+        continued.isPresent() ? continued.get().readInput(client) : Optional.empty();
     List<JobRecord> catalog = others.isEmpty() ? List.of() : context.catalog().listJobs();
     List<RecordedWriter> displaced = listEndedWithoutKeys(others, catalog);
     others.removeAll(displaced);
@@ -146,6 +148,19 @@ final class KeySpaceOwnership {
     checkPredecessors(others, start);
     return tryStoreRecord(
         job, displaced, List.of(), ClearedWriters.NONE, own.isEmpty() && others.isEmpty());
+  }
+
+  /** Returns the last replaced sink that has written these keys as the same shard. */
+  private Optional<RecordedWriter> findReplacedWriter(List<RecordedWriter> writers) {
+    return claim.predecessors().stream()
+        .filter(former -> former.kind().isReplaced())
+        .map(former -> RecordedWriter.formatField(former.sinkId(), keySpace))
+        .flatMap(field -> writers.stream().filter(writer -> writer.field().equals(field)))
+        .filter(
+            writer ->
+                writer.record().getShardIndex() == claim.shardIndex()
+                    && writer.record().getShardCount() == context.sink().getShardCount())
+        .findFirst();
   }
 
   /** Another shard's server lacks this shard's progress, which would look like lost writes. */

@@ -5,6 +5,7 @@ import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.schema.Schema;
@@ -59,6 +60,27 @@ class OwnershipTest extends ValkeyFixture {
     writeRow(second);
     second.addSplit("a");
     assertFailure(REJECTED, "would replay", () -> writeRow(second));
+  }
+
+  @Test
+  void checksOnlyTheInputThatAReplacementAdds() throws Exception {
+    FakeCatalog.FakeJob live = submitJob(catalog, "a");
+    live.recordStartSplits();
+    writeRow(live);
+    FakeCatalog.FakeJob backfill = submitJob(catalog, "a", "c");
+    writeRow(backfill);
+    backfill.dropJob();
+
+    live.replaceSink(createUpsertOptions(), ReplacementKind.REPLACED);
+    try (SinkDriver next = live.createDriver(0)) {
+      assertThat(next.claimVnodesFrom(_ -> 1)).noneMatch(VnodeProgress::isMissing);
+    }
+
+    live.addSplit("c");
+    live.replaceSink(createUpsertOptions(), ReplacementKind.REPLACED);
+    try (SinkDriver next = live.createDriver(0)) {
+      assertFailure(REJECTED, "would replay split c", () -> next.claimVnodesFrom(_ -> 1));
+    }
   }
 
   @Test
