@@ -11,3 +11,5 @@
 **Cost.** Added partitions stay empty until that replacement.
 
 **Test.** `KafkaSinkTest.keepsEachKeyInItsPartitionAfterAnIncrease`, `KafkaSinkFaultTest.keepsThePartitionCountOfAnAppendSinkOfTheEarlierRelease`
+
+**A second upgrade.** An independent model tester of upgrades went back to 0.4.0, raised the partition count and upgraded again. The sink returned to its recorded count, so 54 of 100 keys had their newest record in an old partition. A claim that fences an `append` connection of 0.4.0 now records the present count, unless a count follows that connection's claim record, and the highest such count applies. That costs one more transaction in such a claim. Test: `KafkaSinkFaultTest.keepsThePartitionCountOfAnAppendSinkOfTheEarlierRelease`.

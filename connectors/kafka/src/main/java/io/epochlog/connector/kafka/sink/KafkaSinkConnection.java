@@ -105,7 +105,9 @@ final class KafkaSinkConnection implements SinkConnection {
         new ProgressTopic(options, clients, record, timed.producer(), target.topicId());
     List<SinkId> predecessorIds =
         claim.predecessors().stream().map(PredecessorSink::sinkId).toList();
-    ProgressRecords stored = progressTopic.claimVnodes(topics, predecessorIds);
+    ProgressRecords stored =
+        progressTopic.claimVnodes(
+            topics, predecessorIds, target.partitions().size(), listAppendSinkIds());
     positions.addStoredPositions(
         Stream.concat(Stream.of(claim.sinkId()), predecessorIds.stream().filter(claim::hasReplaced))
             .flatMap(sinkId -> stored.streamPositions(target.topicId(), sinkId))

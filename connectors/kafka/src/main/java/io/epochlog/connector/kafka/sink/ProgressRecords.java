@@ -181,6 +181,23 @@ record ProgressRecords(Map<String, Entry> entriesByKey) {
     return streamEntries(keyPrefix).findFirst().map(entry -> Ints.fromByteArray(entry.value));
   }
 
+  Optional<Integer> findHighestPartitionCount(String keyPrefix) {
+    return streamEntries(keyPrefix)
+        .map(entry -> Ints.fromByteArray(entry.value))
+        .max(Integer::compare);
+  }
+
+  /**
+   * Returns whether release 0.4.0 has written {@code claim}, and no count of mode append follows.
+   */
+  boolean isEarlierClaimAfterAppendCount(Uuid targetId, ClaimRecord claim) {
+    Entry record = entriesByKey.get(claim.formatKey());
+    return record != null
+        && !hasPositionRecords(claim)
+        && streamEntries(formatAppendCountPrefix(targetId))
+            .noneMatch(count -> count.offset > record.offset);
+  }
+
   /** Returns whether the sink has progress, and only release 0.4.0 has written it. */
   boolean hasOnlyEarlierProgress(Uuid targetId, SinkId sinkId) {
     return !getProgress(targetId, sinkId).isEmpty()

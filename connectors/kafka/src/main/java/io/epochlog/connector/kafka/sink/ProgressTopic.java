@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
@@ -62,8 +63,12 @@ final class ProgressTopic {
     partition = new TopicPartition(options.progressTopic(), 0);
   }
 
-  /** Fences the earlier writers of the vnodes, and then reads what they have committed. */
-  ProgressRecords claimVnodes(SinkTopics topics, List<SinkId> predecessorIds)
+  /**
+   * Fences the earlier writers of the vnodes, and then reads what they have committed. See {@link
+   * #fixPartitionCount} for the last two parameters.
+   */
+  ProgressRecords claimVnodes(
+      SinkTopics topics, List<SinkId> predecessorIds, int currentCount, List<SinkId> appendSinkIds)
       throws IOException, ExecutionException, InterruptedException, SinkException {
     claimOffset = commitRecord(claim.formatKey(), new byte[] {ProgressRecords.CLAIM_VERSION});
     ProgressRecords records =
@@ -84,6 +89,16 @@ final class ProgressTopic {
     }
     Table<String, TopicPartition, ProducerState> open =
         new ProducerFencing(topics, clients).fenceProducers(fenced, records, targetId);
+    // The deletion below removes the evidence.
+    if (fenced.stream()
+        .anyMatch(
+            other ->
+                appendSinkIds.contains(other.sinkId())
+                    && records.isEarlierClaimAfterAppendCount(targetId, other))) {
+      commitRecord(
+          ProgressRecords.formatAppendCountPrefix(targetId) + claim.transactionalId(),
+          Ints.toByteArray(currentCount));
+    }
     // A claim that fails later must not add to the work of the next one.
     deleteClaims(
         claims.stream()
@@ -96,7 +111,8 @@ final class ProgressTopic {
 
   /**
    * Returns the first partition count that any connection has recorded for the target. In mode
-   * append, release 0.4.0 has used the present count, whatever an upsert sink had recorded.
+   * append, release 0.4.0 has used the present count, whatever was recorded, so the highest count
+   * that a claim has recorded after one of that release applies.
    *
    * @param appendSinkIds the sink and its predecessors in that mode, or none in mode upsert
    */
@@ -106,13 +122,14 @@ final class ProgressTopic {
         findOrRecordCount(
             stored, currentCount, ProgressRecords.formatPartitionCountPrefix(targetId));
     String appendPrefix = ProgressRecords.formatAppendCountPrefix(targetId);
-    boolean hasAppendCount =
-        appendSinkIds.stream()
-            .anyMatch(
-                sinkId ->
-                    stored.findPartitionCount(appendPrefix).isPresent()
-                        || stored.hasOnlyEarlierProgress(targetId, sinkId));
-    return hasAppendCount ? findOrRecordCount(stored, currentCount, appendPrefix) : commonCount;
+    Optional<Integer> appendCount = stored.findHighestPartitionCount(appendPrefix);
+    if (!appendSinkIds.isEmpty() && appendCount.isPresent()) {
+      return appendCount.get();
+    }
+    return appendSinkIds.stream()
+            .anyMatch(sinkId -> stored.hasOnlyEarlierProgress(targetId, sinkId))
+        ? findOrRecordCount(stored, currentCount, appendPrefix)
+        : commonCount;
   }
 
   private int findOrRecordCount(ProgressRecords stored, int currentCount, String keyPrefix)

@@ -363,6 +363,13 @@ class KafkaSinkFaultTest {
     target.topic.addPartitions(8);
     assertThat(countUsedPartitions(openDriver(target.createSink()), target)).isEqualTo(4);
     assertThat(countUsedPartitions(openDriver(upsert), target)).isOne();
+
+    // That release claims again, with an empty record that a claim of only vnode 0 leaves.
+    String key = new ClaimRecord(sinkId, 1, new VnodeRange(0, 2), "earlier").formatKey();
+    target.progress.sendRecords(List.of(target.progress.createRecord(0, key, "")));
+    assertThat(countUsedPartitions(openDriver(target.createSink()), target)).isEqualTo(8);
+    target.topic.addPartitions(16);
+    assertThat(countUsedPartitions(openDriver(target.createSink()), target)).isEqualTo(8);
   }
 
   @Test
