@@ -3,7 +3,9 @@ package io.epochlog.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.SinkTaskMessages;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ObservedCheckpoint;
 import io.epochlog.rpc.proto.OpenReaderResponse;
 import io.epochlog.rpc.proto.PollLogRequest;
@@ -92,6 +94,20 @@ class RestoredClusterTest {
     report.getReportReaderBuilder().addObservedCheckpoints(lost);
     assertThatThrownBy(() -> leader.call(report)).hasMessageContaining("lacks");
     assertThatThrownBy(() -> pollLog(leader, reader, List.of(lost))).hasMessageContaining("lacks");
+  }
+
+  /** The log has had no checkpoint since the backup, so only the generation shows the restore. */
+  @Test
+  void fencesAReaderThatWasOpenedAfterTheBackup() {
+    ScriptedCoordinator leader = createConsumerJob();
+    SinkTaskId.Builder reader = createReaderId(openReader(leader, List.of())).toBuilder();
+    Request.Builder report = Request.newBuilder();
+    report.getReportReaderBuilder().setSinkTask(reader.setGeneration(reader.getGeneration() + 1));
+
+    assertThatThrownBy(() -> leader.call(report))
+        .cause()
+        .isInstanceOfSatisfying(
+            RpcException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.FENCED));
   }
 
   private static ScriptedCoordinator createConsumerJob() {

@@ -457,6 +457,14 @@ public final class ReaderController {
     if (sinkTask == null
         || sinkTask.getSinkTask().generation() != id.getGeneration()
         || !sinkTask.getSinkTask().worker().equals(id.getWorker())) {
+      // No assignment ends a consumer's reader that is ahead after a restore of the whole cluster.
+      // AnswerGuard holds this answer until the leadership is confirmed.
+      require(
+          !sink.getSpec().getConsumer(),
+          ErrorCode.FENCED,
+          "the reader, of generation %d, is not running in the current generation %s",
+          id.getGeneration(),
+          sink.getReaders().getGeneration());
       throw Term.createStaleCallerError(id.getGeneration(), sink.getReaders().getGeneration());
     }
     return sinkTask;
