@@ -6,9 +6,11 @@
 
 **Cause.** The ordered prefix waited for the ended topic's high watermarks, and the comparison counted its later records as unread. They were included because a later update may raise the end.
 
-**Fix.** Both stop at each topic's end. The prefix stores the ends of its proof, and a higher one voids it. The barrier stores the high watermarks of a topic with later records. An update that raises the end below those compares the records in between with all that were saved before the barrier, and `accept_order` overrides its refusal.
+**Fix.** Both stop at each topic's end. The prefix stores the ends of its proof, and a higher one voids it. The barrier stores the high watermarks of a topic with later records. An update that raises the end below those compares the records in between with all that were saved before the barrier, and `accept_raised_end` overrides its refusal.
 
 On a real cluster, the increase was refused before the fix. After it, the increase was accepted and all rows were right, and the removal of the end was refused.
+
+**A regression.** At first `accept_order` overrode both comparisons. An independent model tester showed that its line stays in the job file after an increase, so a later raise saved older records without printing their keys. The value of `accept_raised_end` is the sum of the offsets that it covers, so it covers no further raise. `comparesTheRecordsAfterAnEndOnlyWhenTheEndIsRaised` failed with the former override.
 
 **Cost.** One request for each ended topic at an increase. The refusal moves to the update that raises the end.
 

@@ -71,36 +71,38 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
             .map(topic -> new TopicUpdate(previous.getOrDefault(topic.topic(), topic), topic))
             .toList();
     int partitionCount = topics.stream().mapToInt(KafkaOptions::getPartitionCount).sum();
-    if (updates.size() < 2
-        || !comparesKeysAtBarrier()
-        || topics.getFirst().acceptedOrderPartitionCount() == partitionCount) {
+    if (updates.size() < 2 || !comparesKeysAtBarrier()) {
       return;
     }
 
-    if (updates.stream().anyMatch(TopicUpdate::readsDeferredRecords)) {
+    // Each override has a value that covers no later update.
+    long deferredOffsetSum = updates.stream().mapToLong(TopicUpdate::sumDeferredEnds).sum();
+    if (updates.stream().anyMatch(TopicUpdate::readsDeferredRecords)
+        && topics.getFirst().acceptedDeferredOffsetSum() != deferredOffsetSum) {
       checkOvertakenKeys(
           new OvertakenKeys(updates, schema, OvertakenKeys.Barrier.PREVIOUS),
           TopicState.END_OFFSETS,
-          partitionCount);
+          KafkaOptions.ACCEPT_RAISED_END + ": " + deferredOffsetSum);
     }
     if (updates.stream().anyMatch(TopicUpdate::gainsPartitions)
-        && updates.stream().anyMatch(TopicUpdate::recordsSavedOffsets)) {
+        && updates.stream().anyMatch(TopicUpdate::recordsSavedOffsets)
+        && topics.getFirst().acceptedOrderPartitionCount() != partitionCount) {
       checkOvertakenKeys(
           new OvertakenKeys(updates, schema, OvertakenKeys.Barrier.ADDED),
           KafkaOptions.PARTITIONS,
-          partitionCount);
+          KafkaOptions.ACCEPT_ORDER + ": " + partitionCount);
     }
   }
 
-  private static void checkOvertakenKeys(OvertakenKeys keys, String optionKey, int partitionCount)
+  private static void checkOvertakenKeys(OvertakenKeys keys, String optionKey, String override)
       throws IOException {
     Optional<String> conflict =
         keys.findConflict(key -> NOTICES.info("This key is in two topics or partitions: {}", key));
     if (conflict.isPresent()) {
       throw new InvalidOptionException(
           optionKey,
-          "an unread record may be older than its key's saved row from another topic or partition: %s; set %s: %d in the source, and reload any keys that producers have moved there once the job has caught up"
-              .formatted(conflict.orElseThrow(), KafkaOptions.ACCEPT_ORDER, partitionCount));
+          "an unread record may be older than its key's saved row from another topic or partition: %s; set %s in the source, and reload any keys that producers have moved there once the job has caught up"
+              .formatted(conflict.orElseThrow(), override));
     }
   }
 

@@ -41,6 +41,7 @@ public record KafkaOptions(
     int declaredPartitionCount,
     KeyOrderCheck keyOrderCheck,
     long acceptedOrderPartitionCount,
+    long acceptedDeferredOffsetSum,
     boolean checksHistory,
     long deleteRetentionMillis,
     DeadLetterOptions deadLetters,
@@ -51,6 +52,7 @@ public record KafkaOptions(
   static final String PARTITIONS = "partitions";
   static final String KEY_ORDER_CHECK = "key_order_check";
   static final String ACCEPT_ORDER = "accept_order";
+  static final String ACCEPT_RAISED_END = "accept_raised_end";
   static final String TOPIC_COUNT = "topic_count";
   static final String CORRECTIONS_DIRECTORY = "corrections_directory";
   static final String DEFAULT_CORRECTIONS_ROOT = "corrections";
@@ -108,6 +110,7 @@ public record KafkaOptions(
         (int) options.getLong(PARTITIONS, 0, 0, Integer.MAX_VALUE),
         options.getEnum(KEY_ORDER_CHECK, KeyOrderCheck.AUTO),
         options.getLong(ACCEPT_ORDER, 0),
+        options.getLong(ACCEPT_RAISED_END, 0),
         options.getBoolean("check_history", true),
         options
             .getDuration("delete_retention", Duration.ofMillis(CleanupConfig.UNKNOWN_RETENTION))

@@ -3,6 +3,7 @@ package io.epochlog.connector.kafka.source;
 import static io.epochlog.client.connector.InputRequirement.KEY_ORDER;
 import static io.epochlog.connector.kafka.source.SourceJob.formatRow;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
@@ -56,6 +57,8 @@ class EndedTopicTest {
         topic.addPartitions(3);
         assertUpdateResult(job, setup.setOption("partitions", "3"), "");
         job.assertCheckedUpdate(setup.setOption(endKey, "1"), "");
+        // Neither the override of the increase nor that of the first raise covers the second.
+        setup.setOption("accept_order", "4").setOption("accept_raised_end", "1");
         if (deletesRecords) {
           topic.deleteRecords(1, 1);
         }
@@ -63,7 +66,11 @@ class EndedTopicTest {
 
         job.assertCheckedUpdate(setup.setOption(endKey), expectedError);
 
-        job.updateJob(setup.setOption("accept_order", "4"));
+        if (!expectedError.isEmpty()) {
+          assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
+              .hasMessageContaining("set accept_raised_end: 2 in");
+        }
+        job.updateJob(setup.setOption("accept_raised_end", "2"));
         job.createSource().checkUpdatedInput(previous);
       }
     }

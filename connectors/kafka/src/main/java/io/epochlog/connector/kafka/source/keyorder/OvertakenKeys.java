@@ -42,6 +42,13 @@ public final class OvertakenKeys {
       return !next.state().uncomparedEndOffsets().equals(previous.state().uncomparedEndOffsets());
     }
 
+    /** Returns the sum of the offsets up to which the job reads the deferred records. */
+    public long sumDeferredEnds() {
+      return next.state().limitToEnds(previous.state().deferredEndOffsets()).stream()
+          .mapToLong(Long::longValue)
+          .sum();
+    }
+
     /** Returns whether the update raises the end over records that precede the last barrier. */
     public boolean readsDeferredRecords() {
       List<Long> deferredEnds = previous.state().deferredEndOffsets();
