@@ -21,3 +21,5 @@ An independent model tester of the fix found both on real processes.
 **A regression.** With three jobs, the bytes of a grown share lowered the common level of the limits, so a job whose share covered its cap of 76 MiB was throttled at 68.7. My test had only two jobs. Such a share is now a floor of its limit whenever all of them fit beside the used bytes, so only jobs with unreachable caps yield. Test: `keepsACoveredShareBesideAGrownAndAnUnlimitedJob`.
 
 **An external job reached half of its cap,** because its need omitted the commit reserve. Test: `reachesTheCapOfAnExternalJobOutsideItsCommitReserveWhileOneShardIsDown`.
+
+**The cost of that floor.** Another model tester let one job hold 135 of 217 MiB, and then submitted an idle job with a cap of 66 MiB and one with 1 GiB. The last was throttled at 11.5 MiB, and in 0.4.0 at 38.9. It stays so, because the space above 11.5 MiB is what lets the idle job reach its cap.

@@ -43,3 +43,13 @@ directly after a restore have no stop yet.
 **Cost.** One more command, so it needs feature level 0.5. It restarts the sink's tasks, and a shard that needed the flags stops and needs the command again. A restore between the command and the shard's next claim, without a failure that the leader sees, is still covered by the flags: it looks like a restore just before the command.
 
 **Tests.** `SinkAdministrationTest.withdrawsTheFlagsOfARewind*` and `keepsTheFlagsOfARewind*`. `withdrawsTheFlagsOfARewindBeforeTheFinalization` is an expected failure.
+
+## A shard that drops packets (open)
+
+**Found by** an independent model tester of the withdrawal. It came only at the connect timeout, 7.5 s after the command. A shard that returned after 5 s without its progress got 352 rows twice.
+
+**Failed attempt.** I gave the flags of a sharded sink only to shards that have stopped. That closed this window, and the one below level 0.5. But five tests failed, in which a running sink's shard follows a trusted rewind with one command, as 0.4.0 documents. A return to a former primary records no stop, so by reading it would have had no way on. The change was not kept.
+
+**Why no withdrawal closes it.** One shard is restored just before the command, and needs 5 s to answer. Another is cut off, and restored during those 5 s. The leader gets the same reports and the same claim. The flags were meant for the first, and not for the second.
+
+**Expected failure.** `SinkAdministrationTest.appliesTheFlagsOfARewindToNoShardThatIsRestoredBeforeItsConnectTimeout`.

@@ -162,6 +162,17 @@ class SinkAdministrationTest {
     assertThat(claimShard(1, REPLACED)).isEmpty();
   }
 
+  /** The leader gets the same reports as for the slow claim above. */
+  @Test
+  void appliesTheFlagsOfARewindToNoShardThatIsRestoredBeforeItsConnectTimeout() {
+    rewindSink(/* trustsTarget= */ true);
+    coordinator.runFor(Duration.ofSeconds(5));
+
+    String stopReason = claimShard(1, REPLACED);
+
+    assertFailsWith("stop reason", () -> assertThat(stopReason).as("stop reason").isNotEmpty());
+  }
+
   @Test
   void refusesARewindWhoseNumberAnotherCommandHasUsed() {
     rewindSink(/* trustsTarget= */ false);
