@@ -9,3 +9,5 @@
 **Cost.** None; a first claim opens fewer connections.
 
 **Test.** `PostgresSessionTest.startsAKeyedSinkThroughAPoolOfOneSession` failed before the fix.
+
+**Open.** An independent model tester of the fix gave each of several shards a pool of one. A first claim also reads the other shards, and the task that has claimed first keeps its shard's only session, so the others never start. No fix was tried. The expected failure is `PostgresSessionTest.startsAShardedSinkThroughPoolsOfOneSession`.

@@ -27,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -285,6 +286,25 @@ final class PostgresSessionTest extends PostgresFixture {
     driver.addRow(0, 1).commitRows();
 
     assertThat(queryColumn(server, "SELECT id FROM events")).containsExactly("1");
+  }
+
+  @Test
+  void startsAShardedSinkThroughPoolsOfOneSession(
+      @TempDir Path directory, @TempDir Path secondDirectory) throws Exception {
+    PostgresServer second = closeAfterTest(PostgresServer.startNew("fsync = off"));
+    String[] settings = {"pool_mode = session", "default_pool_size = 1"};
+    String[] urls =
+        Stream.of(
+                closeAfterTest(new PgBouncer(directory, server, settings)),
+                closeAfterTest(new PgBouncer(secondDirectory, second, settings)))
+            .map(pooler -> "jdbc:postgresql://127.0.0.1:" + pooler.getPort() + "/postgres")
+            .toArray(String[]::new);
+    ConnectorOptions options = createOptions().withOption("url", urls).withOption("mode", "upsert");
+    FakeCatalog.FakeJob job = new FakeCatalog().submitJob(SCHEMA, "a").addSink(options);
+    closeAfterTest(job.createDriver(1)).claimVnodes();
+
+    ExpectedFailure.assertFailsWith(
+        "writers of shard 1", closeAfterTest(job.createDriver(0))::claimVnodes);
   }
 
   @Test
