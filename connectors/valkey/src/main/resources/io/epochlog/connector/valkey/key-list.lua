@@ -38,7 +38,8 @@ local function examine_key(key, row)
   for tag, field in pairs(entry) do
     local is_deleted = field and call('HLEN', key) == 0
     if columns_by_field[field] then is_deleted = not are_all_fields_null(key, row) end
-    local mark = (is_deleted or not field) and tag ~= sink_tag and call('HGET', replayed_key, tag)
+    local lacks_field = is_deleted or not field or call('HEXISTS', key, field) == 0
+    local mark = lacks_field and tag ~= sink_tag and call('HGET', replayed_key, tag)
     if mark and mark ~= '' then
       entry[tag], obsolete_hashes[tag] = nil, cmsgpack.unpack(mark)
     elseif mark and is_deleted then

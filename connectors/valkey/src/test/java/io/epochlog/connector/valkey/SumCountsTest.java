@@ -286,6 +286,30 @@ class SumCountsTest extends ValkeyFixture {
         .containsExactly(Arrays.asList(null, "1"), List.of("0", "1"), List.of("5", "0"));
   }
 
+  @Test
+  void resetsTheCountsOfAReloadedJobWhoseQueryLacksTheListedField() throws Exception {
+    Schema first = createKeyedSchema(1, "id", "rows", "total", "_count_total");
+    FakeCatalog.FakeJob dropped =
+        catalog.submitJob(first, "a").addSink(createSums(first, "rows", _ -> "_count_total"));
+    claimVnodes(dropped.createDriver(0)).addRow(0, "a", 1, 5, 1).commitRows();
+    Schema refunds = createKeyedSchema(1, "id", "refunds", "_row_count", "_count_refunds");
+    claimVnodes(catalog.submitJob(refunds, "b").addSink(createSums(refunds)).createDriver(0))
+        .addRow(0, "a", 3, 1, 1)
+        .commitRows();
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.hdel("card:a", "rows", "total");
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(createSums(schema));
+    job.allowReplay();
+
+    SinkDriver driver = claimVnodes(job.createDriver(0));
+    driver.addRow(0, "a", 5, 1, 1).commitRows();
+    driver.addRow(0, "a", null, 1, 0).addChange(Operation.DELETE, 0, "a", 5, 1, 1).commitRows();
+
+    assertThat(client.hgetAll("card:a")).containsOnlyKeys("refunds");
+  }
+
   /** Each query selects the count of its values, so both have only the internal row count. */
   @Test
   void countsNoRowOfAJobWithOtherSumsAndEqualInternalCounts() throws Exception {
