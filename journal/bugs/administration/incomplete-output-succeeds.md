@@ -13,7 +13,7 @@ The options for `log rows` were judged by counterexamples:
 | Compare the printed rows with the history's `row_count` | Says nothing under `--vnode` or `--limit`, or beyond 10,000 checkpoints. |
 | After the read, prove each released epoch from its indexes | Chosen. Reclaimed rows never return, so a later proof holds for the read. |
 
-**Limit.** The proof can fail although the output is complete: a released epoch has a writer without rows, and it has left the history or another writer's rows outside `--vnode` are gone. The command then fails, and has printed the rows.
+**Limit.** The proof can fail although the output is complete: a released epoch has a writer without rows, and it has left the history or another writer's rows outside `--vnode` are gone. The command then fails, and has printed the rows. It also fails for a vnode without rows in a reclaimed epoch. If epoch 1 had a row in vnode 0 and epoch 2 one in vnode 1, then `--epoch 2 --vnode 0` is complete; with the rows in the other order it is not. Both leave the same row counts of epochs, the same sequences of vnodes and no blob. Only a count for each vnode and epoch would separate them, and the indexes that had it are reclaimed. The expected failure is `IncompleteOutputIT.logRowsSucceedsForAVnodeWithoutRowsInAReclaimedEpoch`.
 
 A closed pipe stays a success, because its reader has asked for no more. Java reports both write errors alike, so the command looks at the file type of standard output.
 

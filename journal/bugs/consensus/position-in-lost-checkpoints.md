@@ -48,6 +48,8 @@
 
 By reading, no other consumer has the mistake: `consume` and `ConsumerJob` store only barriers.
 
-**Cost.** Up to about 35 characters in a position. The source allocates one barrier for each chunk of rows. A state that release 0.4.0 wrote has no fingerprint, and is not compared.
+**Cost.** Up to about 35 characters in a position. The source allocates one barrier for each chunk of rows.
+
+**Open.** A position of release 0.4.0 has no fingerprint, and the log has none for an evicted checkpoint. Such a position has the same text, or meets the same log, whether it was read before or after the restore. The first must be refused, and the second must continue. The expected failure is `PositionHistoryTest.refusesADiscardedPositionWithoutAFingerprintToCompare`.
 
 **Tests.** `SourceClusterRestoreIT` restores a real cluster. `refusesAStateWithinTheFirstDiscardedEpoch` failed before, and `continuesWithinAnEpochThatTheBackupHas` covers the valid state. `PositionHistoryTest` has the text and a log that ends before the epoch.

@@ -2,6 +2,7 @@ package io.epochlog.client.consumer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
@@ -75,6 +76,24 @@ class PositionHistoryTest {
       assertThatThrownBy(() -> Positions.checkOpenEpoch(position, 9, Map.of(7L, other)))
           .hasMessageContaining("has another checkpoint for epoch 7");
     }
+  }
+
+  /** A valid position of release 0.4.0, or of an evicted checkpoint, has the same arguments. */
+  @ParameterizedTest
+  @CsvSource({"0, 5", "500, 20000"})
+  void refusesADiscardedPositionWithoutAFingerprintToCompare(long fingerprint, long knownEpoch) {
+    String position = formatPosition(0, 5, fingerprint);
+
+    Throwable refusal =
+        catchThrowable(
+            () ->
+                Positions.checkHistory(
+                    position, "sink", VNODES, List.of(), Map.of(knownEpoch, 999L)));
+
+    // An expected failure. The module of ExpectedFailure depends on this one.
+    assertThat(refusal)
+        .as("the known symptom is gone: expect it, and remove its line from docs/known-issues.md")
+        .isNull();
   }
 
   @Test

@@ -3,10 +3,16 @@ package io.epochlog.system.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.core.row.Operation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.system.TestCluster;
+import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -88,6 +94,40 @@ class IncompleteOutputIT {
                 .lines()
                 .count())
         .isLessThan(rowCount);
+  }
+
+  /** With the two rows in the other order, the log would be the same and the output incomplete. */
+  @Test
+  void logRowsSucceedsForAVnodeWithoutRowsInAReclaimedEpoch() throws Exception {
+    cluster.submitJob(
+        """
+        name: events
+        parallelism: 1
+        vnodes: 16
+        backlog_cap: 1GiB
+        retention: 0s
+        schema: {key: [id], columns: [{name: id, type: int64}]}
+        source: {type: external}
+        sinks: [{name: local, type: sqlite, path: local.db, table: events}]
+        """);
+    Path config = cluster.getCluster().getClientConfigFile().resolveSibling("writer.yaml");
+    try (LogClient log = LogClient.connect(config, "events");
+        LogWriter writer = log.openWriter()) {
+      Checkpoint checkpoint = log.getInitialCheckpoint();
+      for (int vnode : List.of(0, 1)) {
+        writer.writeRow(Operation.INSERT, vnode, row -> row.setLong(0, vnode));
+        checkpoint = log.createCheckpoint(checkpoint, List.of(writer.stageCut()));
+        log.commitCheckpoint(checkpoint);
+      }
+    }
+    cluster.waitForEmptyBlobDisks();
+
+    TestCluster.CommandResult result =
+        cluster.tryCommand("log", "rows", "events", "--epoch=2", "--vnode=0");
+
+    assertThat(result.output()).isEmpty();
+    ExpectedFailure.assertFailsWith(
+        "may lack rows", () -> assertThat(result.exitCode()).as(result.errors()).isZero());
   }
 
   private void submitGenerator() throws IOException {
