@@ -19,3 +19,9 @@ An application that gains a store id while it has an uncommitted candidate is re
 ## Test
 
 `OwnershipIT.applicationWithAStoreIdCannotReplaceTheCheckpointOfOneWithout`
+
+## Failed attempt for two clients without an id
+
+I gave each such client a random id. The second application was then refused, as `OwnershipIT.embeddedApplicationsWithoutStoreIdsCannotReplaceEachOthersCheckpoint` expects. But both seeds of `EmbeddedWriterIT.tablesMatchTheModelThroughCrashesAndChangesOfTheRanges`, run without a store id, failed with "another may have stored epoch 5" or 11. They passed without the change. An application that crashes between creating and storing a checkpoint could no longer restart, so the change was not kept.
+
+That restart and a second application send the same requests: each restores the predecessor, opens a writer and creates the same epoch. The first must continue, and the second must stop. Requiring an id would refuse programs that follow the manual of 0.4.0.
