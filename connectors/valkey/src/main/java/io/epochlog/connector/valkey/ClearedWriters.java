@@ -44,12 +44,13 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
     for (RecordedWriter writer : replayed) {
       // A later sink has taken over the hashes of counts that an earlier mark names.
       if (writer.getKeySpace().equals(keySpace)
-          && client.hstrlen(KeyList.formatReplayedKey(keySpace), formatTag(writer)) == 0
-          && !CountLayouts.readCountsKeys(client, writer).isEmpty()) {
+          && client.hstrlen(KeyList.formatReplayedKey(keySpace), formatTag(writer)) == 0) {
         candidates.add(writer);
       }
     }
-    if (candidates.isEmpty()) {
+    List<RecordedWriter> remaining = RecordedWriter.readWriters(client, keySpace);
+    // A cleared writer without counts is marked too, so that its keys keep those of the others.
+    if (candidates.isEmpty() || readCountsKeys(client, remaining).isEmpty()) {
       return NONE;
     }
     ListedTags tags = scanList(client, keySpace, listTags(replayed), stepListener);
@@ -67,7 +68,6 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
         cleared.add(writer);
       }
     }
-    List<RecordedWriter> remaining = RecordedWriter.readWriters(client, keySpace);
     remaining.removeIf(
         writer -> replayed.contains(writer) && !tags.existing.contains(formatTag(writer)));
     Set<String> exclusiveKeys = readCountsKeys(client, cleared);

@@ -310,6 +310,27 @@ class SumCountsTest extends ValkeyFixture {
     assertThat(client.hgetAll("card:a")).containsOnlyKeys("refunds");
   }
 
+  @Test
+  void keepsAnotherJobsCountsAtTheReloadOfAJobWithoutInternalOnes() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "fees", "rows", "values");
+    ConnectorOptions options = createSums(schema, "rows", _ -> "values");
+    FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(options);
+    claimVnodes(dropped.createDriver(0)).addRow(0, "a", 5, 1, 1).commitRows();
+    CountedSum other = openCountedSum("b", "_row_count", "_count_total");
+    other.addRow(Operation.INSERT, "a", null).driver.commitRows();
+    other.addRow(Operation.INSERT, "other", 1).driver.commitRows();
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.del("card:a");
+    FakeCatalog.FakeJob job = catalog.submitJob(schema, "a").addSink(options);
+    job.allowReplay();
+
+    claimVnodes(job.createDriver(0)).addRow(0, "a", 5, 1, 1).commitRows();
+    other.addRow(Operation.DELETE, "a", null).driver.commitRows();
+
+    assertThat(client.hget("card:a", "total")).isEqualTo("0");
+  }
+
   /** Each query selects the count of its values, so both have only the internal row count. */
   @Test
   void countsNoRowOfAJobWithOtherSumsAndEqualInternalCounts() throws Exception {
