@@ -8,6 +8,8 @@
 
 **Fix.** Until a sink has committed, `SumCountCheck` compares its query with that of the table's last writer, and with the table's columns. If a count has moved, the claim stops until the former column is renamed. A sink that stopped there has committed nothing, so its own replacement is compared with the same writer.
 
+An independent model tester of this fix selected a second, equal count before the kept one, and 28 of 200 groups were wrong: a sum uses the first. That now stops too, until `column_names` exchanges the two (`stopsAReplacementThatListsAnEqualCountFirst`, which failed before). Another query is no remedy, because a sink with a backlog cannot be replaced.
+
 Copying the counts, or comparing the two columns, was not built: either reads the whole table within a claim's 3 s. A rename reads no row, and leaves no outdated column for a later query.
 
 **Cost.** Such a replacement needs one `ALTER TABLE`. If the user has dropped the former column, only the user can fill the new one. A sink that has already committed is not checked.

@@ -178,6 +178,22 @@ public abstract class SqlGroupingContract {
   }
 
   @Test
+  void stopsAReplacementThatListsAnEqualCountFirst() throws Exception {
+    String next = "s _row_count m n";
+    FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");
+    alterTable("ADD COLUMN m bigint");
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains("column_names: {n: m, m: n}");
+    job.updateSink(
+        createSumOptions(next).withOption("column_names.n", "m").withOption("column_names.m", "n"));
+
+    commitSum(job, next, null);
+    assertThat(readSum("s _row_count n")).isEqualTo("0 2 1");
+  }
+
+  @Test
   void stopsAReplacementWhoseFormerCountWasDropped() throws Exception {
     String next = "s _row_count _count_s";
     FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");
@@ -265,15 +281,19 @@ public abstract class SqlGroupingContract {
   private void commitSum(
       FakeCatalog.FakeJob job, String names, Operation operation, @Nullable Long value)
       throws SinkException {
-    ConnectorOptions options = createSumOptions(names);
+    SinkClaim claim = job.createClaim(0, new VnodeRange(0, 1));
+    ConnectorOptions options =
+        new ConnectorOptions(claim.ownershipContext().orElseThrow().sink().getConnector());
     Schema schema = createSumSchema(names);
     try (SinkDriver driver =
         new SinkDriver(
             ConnectorRegistry.load().getSinkFactory(options.getType()).createSink(options, schema),
             schema,
-            job.createClaim(0, new VnodeRange(0, 1)))) {
+            claim)) {
       driver.claimVnodes();
-      driver.addChange(operation, 0, "a", value, 1L, value == null ? 0L : 1L).commitRows();
+      long valueCount = value == null ? 0 : 1;
+      @Nullable Object[] values = {"a", value, 1L, valueCount, valueCount};
+      driver.addChange(operation, 0, Arrays.copyOf(values, schema.getColumnCount())).commitRows();
     }
   }
 
@@ -293,12 +313,15 @@ public abstract class SqlGroupingContract {
         .getSumCountsBuilder()
         .setRowCountIndex(2)
         .setValueCountIndex(3);
-    for (String name : columnNames.subList(1, 3)) {
+    for (String name : columnNames.subList(1, columnNames.size())) {
       plan.addColumnsBuilder()
           .setName(name)
           .setAggregate(Aggregate.COUNT)
-          .setInternal(name.startsWith("_"));
+          .setInternal(name.startsWith("_"))
+          .getValueBuilder()
+          .setColumnIndex(1);
     }
+    plan.getColumnsBuilder(2).clearValue();
     return getConnectionOptions().withOption("table", "events").withQuery(plan.build());
   }
 

@@ -97,12 +97,12 @@ final class SumCountCheck {
         for (ToIntFunction<QueryColumn.SumCounts> getIndex : COUNT_INDEXES) {
           String formerName =
               formerColumns.get(getIndex.applyAsInt(formerSum.get().getSumCounts())).getName();
-          String name = columns.get(getIndex.applyAsInt(sum.getSumCounts())).getName();
-          Optional<String> remedy = findRemedy(formerName, name);
+          QueryColumn count = columns.get(getIndex.applyAsInt(sum.getSumCounts()));
+          Optional<String> remedy = findRemedy(formerName, count);
           if (remedy.isPresent()) {
             return Optional.of(
                 "the sum \"%s\" needs a count to tell zero from null. The previous sink of table %s has stored it in column \"%s\", and this sink's query has it in \"%s\". %s"
-                    .formatted(sum.getName(), table, formerName, name, remedy.get()));
+                    .formatted(sum.getName(), table, formerName, count.getName(), remedy.get()));
           }
         }
       }
@@ -128,17 +128,23 @@ final class SumCountCheck {
           && former.getFilter().equals(sum.getFilter());
     }
 
-    private Optional<String> findRemedy(String formerName, String name) {
+    private Optional<String> findRemedy(String formerName, QueryColumn count) {
+      String name = count.getName();
       if (formerName.equalsIgnoreCase(name)) {
         return Optional.empty();
       }
+      Optional<QueryColumn> reused =
+          columns.stream()
+              .filter(other -> other.getName().equalsIgnoreCase(formerName))
+              .findFirst();
+      // A sum uses the first of equal counts.
+      if (reused.isPresent() && reused.get().toBuilder().setName(name).build().equals(count)) {
+        return Optional.of(
+            "The two counts are equal, so exchange their columns: set the sink option column_names: {%1$s: %2$s, %2$s: %1$s}, and run epochlog sink update"
+                .formatted(formerName, name));
+      }
       boolean hasColumn = findTableColumn(name).isPresent();
-      Optional<TableColumn> abandoned =
-          findTableColumn(formerName)
-              .filter(
-                  _ ->
-                      columns.stream()
-                          .noneMatch(other -> other.getName().equalsIgnoreCase(formerName)));
+      Optional<TableColumn> abandoned = findTableColumn(formerName).filter(_ -> reused.isEmpty());
       if (abandoned.isEmpty()) {
         return hasColumn
             ? Optional.empty()
