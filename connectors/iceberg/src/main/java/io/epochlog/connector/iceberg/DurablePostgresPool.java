@@ -8,6 +8,7 @@ import io.epochlog.connector.postgres.PrimaryConnector.HostState;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicReference;
@@ -54,7 +55,7 @@ final class DurablePostgresPool extends JdbcClientPool {
   protected Connection newClient() {
     try {
       Connection connection = connector.openConnection();
-      PostgresConnections.enableConnectionCheck(connection);
+      PostgresConnections.enableConnectionCheck(connection, Duration.ofMillis(100));
       return connection;
     } catch (SQLException e) {
       throw new UncheckedSQLException(e, "cannot connect to the catalog");

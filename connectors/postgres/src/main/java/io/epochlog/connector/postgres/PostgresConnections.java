@@ -182,15 +182,18 @@ public final class PostgresConnections {
   }
 
   /**
-   * Makes a server of version 14 or later end a running statement within 100 ms after its client
-   * has disconnected. Otherwise an aborted statement keeps its locks, and may still commit.
+   * Makes a server of version 14 or later end a running statement within {@code interval} after its
+   * client has disconnected. Otherwise an aborted statement keeps its locks, and may still commit.
+   * With log_lock_waits, each check logs a waiting session again.
    */
-  public static void enableConnectionCheck(Connection connection) throws SQLException {
+  public static void enableConnectionCheck(Connection connection, Duration interval)
+      throws SQLException {
     try {
       Statements.queryRows(
           connection,
-          "SELECT set_config(name, '100', false) FROM pg_settings WHERE name = 'client_connection_check_interval'",
-          _ -> true);
+          "SELECT set_config(name, ?, false) FROM pg_settings WHERE name = 'client_connection_check_interval'",
+          _ -> true,
+          Long.toString(interval.toMillis()));
     } catch (SQLException e) {
       // A server on Windows refuses the setting.
       if (connection.isClosed()) {

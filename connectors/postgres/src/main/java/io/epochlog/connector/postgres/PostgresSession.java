@@ -34,6 +34,7 @@ import java.net.SocketTimeoutException;
 import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -550,7 +551,7 @@ final class PostgresSession implements SqlSession {
                 Long.toString(lockTimeoutMillis))
             .getFirst();
     name.evictPredecessors(requireNonNull(server), isPooled, getLocation());
-    PostgresConnections.enableConnectionCheck(opened);
+    PostgresConnections.enableConnectionCheck(opened, Duration.ofSeconds(1));
   }
 
   private String describeError(SQLException error) {
