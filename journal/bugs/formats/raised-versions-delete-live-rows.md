@@ -34,4 +34,4 @@ A model that read the raise found two more cases, and tests on a broker confirme
 
 **Cost.** One key hash for each partition count, only for a change below the minimum.
 
-**Test.** `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadRaisedVersion`, which failed before.
+**Test.** `OrderBarrierTest.ordersAMovedKeyAfterItsUnreadRaisedVersion`, which failed before, and the expected failure `ordersAMovedKeyAfterItsUnreadRaisedVersionUnderACustomPartitioner`. The tester's script passed twice with the fix. It also passed once on release 0.4.0, which raises nothing, so the ties were a regression of the raise.

@@ -435,6 +435,28 @@ class OrderBarrierTest {
     }
   }
 
+  /** The default partitioner would have put this key in partition 0. */
+  @Test
+  void ordersAMovedKeyAfterItsUnreadRaisedVersionUnderACustomPartitioner() throws Exception {
+    String key = findRecordKey(0, 0);
+    long id = Long.parseLong(key);
+    setup.setOption("key_order_check", "sink");
+    try (SourceJob job = submitVersionedJob()) {
+      topic.sendRecords(List.of(topic.createRecord(1, key, formatEvent("r", id, 50))));
+      job.resumeSplit(1).pollRows(1);
+      job.close();
+      topic.sendRecords(List.of(topic.createRecord(1, key, formatEvent("u", id, 40))));
+      topic.addPartitions(3);
+      job.updateJob(setup.setOption("partitions", "3"));
+
+      long version = job.resumeSplit(1).pollRows(1).getLongs(1).getFirst();
+
+      // Every change after the increase gets 51.
+      assertThat(version).isEqualTo(51);
+      ExpectedFailure.assertFailsWith("51L", () -> assertThat(version).isLessThan(51));
+    }
+  }
+
   /** Returns a key that Kafka's Java client places so among two and among three partitions. */
   private static String findRecordKey(int partitionOfTwo, int partitionOfThree) {
     for (int id = 1; ; id++) {
