@@ -22,6 +22,8 @@ The first version ranked a sink whose record the backup lacks below all others. 
 
 That version let a replay pass a sink whose record the backup had kept. A model's review suspected two losses, and a test reproduced two; an independent model tester showed the first on real processes. A sink has had the table before and after another, the backup has only its first period, and it replays first. The other sink then overwrote its rows, whether the backup lacked that sink's record or had one without a commit. The store looks the same if the first sink had the table only once, so both cases now stop: a kept record counts from its sink's replay.
 
+**Open: a sink that has returned to the table.** Another model tester let the overwriting sink return before the restore, and its replay overwrote 100 keys. A replay that names the sink's present table is not checked. I made the assignment say whether the sink has had another table in between, and checked such a replay too. The tester's script still gave 100 wrong keys, so the change was not kept. By reading, the first claim after the rewind has the present options, and gives the lost record the highest rank. The expected failure `SqlValidRowContract.stopsTheReplayOfAnEarlierPeriodInThePresentTable` shows that this rank alone lets the replay pass. A fix needs both the check and a rank for each period, which was not built.
+
 ## Cost
 
 One linearizable request to the coordinator before the first transaction of each SQL connection, from feature level 0.5, and one login if the other sink's progress is behind or unreadable. Each commit of a replay into a former table reads the writer records. Not timed.

@@ -228,6 +228,22 @@ public abstract class SqlValidRowContract extends SqlOwnershipContract {
     assertThat(queryText("SELECT version FROM events")).containsExactly("3");
   }
 
+  /** The sink {@code returned} has had the table before the other, and has it again now. */
+  @Test
+  void stopsTheReplayOfAnEarlierPeriodInThePresentTable() throws Exception {
+    ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
+    FakeJob returned = catalog.submitJob(VERSIONED_SCHEMA, "b").addSink(upsert);
+    commitRow(new FakeCatalog().submitJob(VERSIONED_SCHEMA, "a").addSink(upsert), 1, 3);
+    // After a rewind, the first claim has the present options.
+    claimTable(returned);
+    returned.leaveTable(createOptions("other"), 1);
+    returned.startReplay();
+
+    ExpectedFailure.assertFailsWith(
+        "Expecting code to raise a throwable",
+        () -> assertFailure(REJECTED, () -> commitRow(returned, 1, 2)));
+  }
+
   @Test
   void replaysBesideOtherClustersSinksThatAreEarlierOrHaveNoCommit() throws Exception {
     ConnectorOptions upsert = createOptions("events").withOption("mode", "upsert");
