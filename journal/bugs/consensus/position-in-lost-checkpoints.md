@@ -50,6 +50,6 @@ By reading, no other consumer has the mistake: `consume` and `ConsumerJob` store
 
 **Cost.** Up to about 35 characters in a position. The source allocates one barrier for each chunk of rows.
 
-**Open.** A position of release 0.4.0 has no fingerprint, and the log has none for an evicted checkpoint. Such a position has the same text, or meets the same log, whether it was read before or after the restore. The first must be refused, and the second must continue. The expected failure is `PositionHistoryTest.refusesADiscardedPositionWithoutAFingerprintToCompare`.
+**Open.** A position of release 0.4.0 has no fingerprint, and the log has none for an evicted checkpoint. Such a position has the same text, or meets the same log, whether it was read before or after the restore. The first must be refused, and the second must continue. An independent model tester of the fix showed a third way to it: a reader that lags by over 10,000 checkpoints gets no fingerprint either. Its position at epoch 691 was accepted after a restore to epoch 335. A later checkpoint as a witness was not built: a restore to epoch 5,000 discards that witness too, and keeps the position valid. The expected failure is `PositionHistoryTest.refusesADiscardedPositionWithoutAFingerprintToCompare`.
 
 **Tests.** `SourceClusterRestoreIT` restores a real cluster. `refusesAStateWithinTheFirstDiscardedEpoch` failed before, and `continuesWithinAnEpochThatTheBackupHas` covers the valid state. `PositionHistoryTest` has the text and a log that ends before the epoch.

@@ -11,3 +11,5 @@
 **Cost.** One flag in the state.
 
 **Test.** `SqlSecondRunIT.storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion` and `secondRunIsNotRestoredWithAPlanThatWouldDropItsRetractions`. Both failed before.
+
+**Second fix.** An independent model tester of that fix removed `sink.ignore-earlier-rows` at a restore with the plan of 0.4.0, and behind a `ChangelogNormalize`. The job was accepted, and dropped the deletes of earlier rows. Its removal is now refused for every plan that can need it at a first start. The test is `SqlSecondRunIT.secondRunThatWouldDropDeletesMustIgnoreEarlierRowsAtEachRestore`. Its first version, for the plan of 0.4.0, failed before.

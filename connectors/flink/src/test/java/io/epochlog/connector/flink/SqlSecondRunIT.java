@@ -11,9 +11,12 @@ import org.apache.flink.core.execution.JobClient;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.PlanReference;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
+import org.apache.flink.table.connector.ChangelogMode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeated deletes and restores of a SQL job that has started without state on a log with rows. */
 @Timeout(300)
@@ -81,6 +84,25 @@ class SqlSecondRunIT extends SqlRetractionFixture {
     runToEnd(COLUMNS, "", COPY);
 
     assertThat(readCurrentRows()).containsExactly("[2, 20, 0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.4", "0.5"})
+  void secondRunThatWouldDropDeletesMustIgnoreEarlierRowsAtEachRestore(String planVersion)
+      throws Exception {
+    inputMode = ChangelogMode.upsert();
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]", "-D[2, 20, 0]");
+    String plan = ", 'plan-version' = '%s'".formatted(planVersion);
+    String options = plan + ", 'sink.ignore-earlier-rows' = 'true'";
+    stopAtIndex(startJob(COLUMNS, START_WITHOUT_STATE + options, COPY, 1), 1);
+
+    assertThatThrownBy(() -> runToEnd(COLUMNS, plan, COPY))
+        .hasStackTraceContaining("sink.ignore-earlier-rows");
+    runToEnd(COLUMNS, options, COPY);
+
+    assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
   }
 
   @Test

@@ -122,13 +122,18 @@ final class GeneratorStart implements Serializable {
     if (flags.get(HAS_ALL_KEYS) || ignoresEarlierRows) {
       return false;
     }
-    boolean hasRetractedEarlierRows = Boolean.TRUE.equals(flags.get(RETRACTS_EARLIER_ROWS));
-    if (hasRetractedEarlierRows && planVersion == PlanVersion.V0_4) {
-      throw createRefusal(
-          "job %s has rows that the sink's state lacks, and the plan of release 0.4.0 would drop their updates and deletes; set 'plan-version' to '0.5'. If the input changes no earlier row, set 'sink.ignore-earlier-rows' to 'true' instead"
-              .formatted(jobName));
+    if (Boolean.FALSE.equals(flags.get(RETRACTS_EARLIER_ROWS))) {
+      // The previous start ignored earlier rows, and the state does not show how it began.
+      verifyNewState(/* hasAllKeys= */ false, /* isRestored= */ false);
+      verifyNewState(/* hasAllKeys= */ false, /* isRestored= */ true);
     }
-    return hasRetractedEarlierRows || planVersion == PlanVersion.V0_5;
+    if (planVersion == PlanVersion.V0_5
+        || (planVersion == null && Boolean.TRUE.equals(flags.get(RETRACTS_EARLIER_ROWS)))) {
+      return true;
+    }
+    throw createRefusal(
+        "job %s has rows that the sink's state lacks, and a plan of release 0.4.0 would drop their updates and deletes; set 'plan-version' to '0.5'. If the input changes no earlier row, set 'sink.ignore-earlier-rows' to 'true' instead"
+            .formatted(jobName));
   }
 
   private void verifyNewState(boolean hasAllKeys, boolean isRestored) {
