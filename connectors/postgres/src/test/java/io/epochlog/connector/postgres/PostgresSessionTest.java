@@ -68,13 +68,7 @@ final class PostgresSessionTest extends PostgresFixture {
   @CsvSource({"false,1", "true,1", "false,1000000"})
   void endsASlowStatementAtAnAbort(boolean isPooled, int rowCount, @TempDir Path directory)
       throws Exception {
-    server.executeSql(
-        """
-        CREATE TABLE events (id bigint);
-        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_sleep(3600); RETURN NEW; END';
-        CREATE TRIGGER delay_row BEFORE INSERT ON events FOR EACH ROW EXECUTE FUNCTION delay_row()
-        """);
+    createSlowTable(rowCount / 100);
     int port =
         isPooled
             ? closeAfterTest(new PgBouncer(directory, server, "pool_mode = session")).getPort()
@@ -93,6 +87,38 @@ final class PostgresSessionTest extends PostgresFixture {
     }
 
     server.executeSql("BEGIN; SET LOCAL lock_timeout = '30s'; LOCK events; COMMIT");
+  }
+
+  /** The timeout closes the socket only after the pooler's buffers have filled. */
+  @Test
+  void endsASlowStatementWhoseUnsentRowsAreInAPooler(@TempDir Path directory) throws Exception {
+    createSlowTable(10_000);
+    PgBouncer pooler = closeAfterTest(new PgBouncer(directory, server, "pool_mode = session"));
+    SinkDriver driver =
+        openDriver(
+            createOptions(pooler.getPort())
+                .withOption("buffer_size", "64MiB")
+                .withOption("timeout", "10s"),
+            1);
+    IntStream.range(0, 1_000_000).forEach(id -> driver.addRow(0, id));
+    assertThatThrownBy(driver::commitRows).isInstanceOf(SinkException.class);
+
+    ExpectedFailure.assertFailsWith(
+        "lock timeout",
+        () -> server.executeSql("BEGIN; SET LOCAL lock_timeout = '3s'; LOCK events; COMMIT"));
+  }
+
+  /** The first COPY of a connection is small, so only a later row can leave bytes unsent. */
+  private void createSlowTable(int slowId) throws SQLException {
+    server.executeSql(
+        """
+        CREATE TABLE events (id bigint);
+        CREATE FUNCTION delay_row() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_sleep(3600); RETURN NEW; END';
+        CREATE TRIGGER delay_row BEFORE INSERT ON events FOR EACH ROW
+          WHEN (NEW.id = %d) EXECUTE FUNCTION delay_row()
+        """
+            .formatted(slowId));
   }
 
   @Test
