@@ -44,6 +44,8 @@ directly after a restore have no stop yet.
 
 **Tests.** `SinkAdministrationTest.withdrawsTheFlagsOfARewind*` and `keepsTheFlagsOfARewind*`. `withdrawsTheFlagsOfARewindBeforeTheFinalization` is an expected failure.
 
+Seven of 20,000 ordinary seeds, such as 95002904, then failed `SinksStopOnlyForALoss` at that second stop. The check knew flags that a rewind withholds, but not withdrawn ones. It now accepts another stop only for the vnodes that had not followed the rewind in the shards that the command names.
+
 ## A shard that drops packets (open)
 
 **Found by** an independent model tester of the withdrawal. It came only at the connect timeout, 7.5 s after the command. A shard that returned after 5 s without its progress got 352 rows twice.

@@ -5,6 +5,7 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.RecordClaim;
 import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.coordinator.proto.WithdrawRewindFlags;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
@@ -39,7 +40,8 @@ public final class SinksStopOnlyForALoss extends Invariant {
    * A rewind with the flags that the sink's first {@code lossCount} losses need.
    *
    * @param followedVnodes those whose claim has used up the flags of {@code request}
-   * @param uncoveredVnodes those that a later standby has left in need of another rewind
+   * @param uncoveredVnodes those that a later standby or a withdrawal of the flags has left in need
+   *     of another rewind
    */
   private record SufficientRewind(
       RewindSinkRequest request,
@@ -88,6 +90,9 @@ public final class SinksStopOnlyForALoss extends Invariant {
     }
     if (command.getRecordClaim().getClaim().hasTableRowCount()) {
       recordTableRead(command.getRecordClaim());
+    }
+    if (command.hasWithdrawRewindFlags()) {
+      recordWithdrawal(command.getWithdrawRewindFlags());
     }
     if (!command.hasRewindSink()) {
       return;
@@ -147,6 +152,27 @@ public final class SinksStopOnlyForALoss extends Invariant {
           || ((hasFollowed || !rewind.request().getTrustTarget())
               && lacksProgressAfterContradiction(sink, state, vnode))) {
         rewind.uncoveredVnodes().set(vnode);
+      }
+    }
+  }
+
+  /** Notes the vnodes of the named shards that have lost the flags before they have used them. */
+  private void recordWithdrawal(WithdrawRewindFlags withdrawal) {
+    SinkState state = world.findSink(withdrawal.getLogId(), withdrawal.getSinkId());
+    SufficientRewind rewind = rewindsBySinkId.get(withdrawal.getSinkId());
+    if (state == null
+        || rewind == null
+        || rewind.request().getRewindNumber() != withdrawal.getRewindNumber()) {
+      return;
+    }
+    int vnodeCount = world.getJob(withdrawal.getLogId()).getLog().getSpec().getVnodeCount();
+    for (int index : withdrawal.getShardIndexesList()) {
+      VnodeRange shard =
+          new VnodeRange(0, vnodeCount).getPart(index, state.getSpec().getShardCount());
+      for (int vnode = shard.start(); vnode < shard.end(); vnode++) {
+        if (state.getClaims().isRewindRequested(new VnodeRange(vnode, vnode + 1))) {
+          rewind.uncoveredVnodes().set(vnode);
+        }
       }
     }
   }
