@@ -1,6 +1,6 @@
 # Cost of the fixes of 0.5.0
 
-Several fixes touch the row or barrier path. They were timed together, at `13b88fd1` against 0.4.0 (`ef07d24c`). No difference exceeds the spread of the runs.
+Several fixes touch the row or barrier path. They were timed together against 0.4.0 (`ef07d24c`), first at `13b88fd1`. Only Valkey's CPU time and the longest checkpoint beside Valkey differ by more than the spread of the runs.
 
 ## Method
 
@@ -73,6 +73,22 @@ bin/epochlog bench --warm-up 15s --duration 12s --json --input kafka_json --rate
 
 One Kafka run of 0.4.0 printed no such figures, and its error was not kept. Valkey's CPU time was higher in all three runs than in both of 0.4.0, by 7 to 22% above the higher one; the list of keys and the checks of the counts are the likely cost. The freshness of 15.9 s is not explained.
 
+## With Valkey on a quiet host, at `a9212ac0`
+
+That commit adds the reset of a reloaded job's counts to Valkey's commit script. The Kafka command above ran again, alternately, and every run verified its rows.
+
+| Figure | 0.4.0 | `a9212ac0` |
+|---|---|---|
+| Wait of the virtual CPUs, s | 0, 0, 121 | 19, 5, 0 |
+| Product's CPU, ns for each row | 16,845, 16,509, 19,421 | 18,108, 19,719, 17,709 |
+| PostgreSQL's CPU, ns for each row | 9,568, 9,166, 10,762 | 9,528, 10,433, 9,652 |
+| Valkey's CPU, ns for each row | 9,001, 9,146, 10,169 | 10,306, 11,753, 10,315 |
+| Longest checkpoint, ms | 29, 21, 32 | 53, 38, 40 |
+| PostgreSQL's freshness p99, ms | 1,431, 1,346, 1,411 | 1,225, 1,228, 1,232 |
+| Valkey's freshness p99, ms | 1,499, 1,497, 1,631 | 1,517, 1,612, 1,516 |
+
+Valkey's median CPU time is 13% higher, and each run is above all of 0.4.0. The product's median is 7% higher, within the range of 0.4.0, whose highest run had a busy host. So that increase may be real too.
+
 ## Not measured
 
-Saturation, the Kafka sink, the file and Debezium sources, the SQL sinks' request before their first transaction, versioned upserts, Flink, consumers, and a catch-up after `3e8d8468`.
+Saturation, the Kafka sink, the file and Debezium sources, the SQL sinks' request before their first transaction, versioned upserts, the pacing of a rate-limited sink, Flink, consumers, and a catch-up after `3e8d8468`.

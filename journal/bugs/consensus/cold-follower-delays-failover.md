@@ -12,7 +12,7 @@
 - A follower whose server loop is delayed sends reports without waiting for the active time.
 - `StopGuard` does not count a member in its warm-up, so a planned stop waits for it.
 
-In 14 such kills after the fix, the longest checkpoint took 697 ms. The changes were not measured separately.
+In 14 such kills after the fix, the longest checkpoint took 697 ms. The changes were not measured separately. In [17 later kills](../../measurements/time-bounds-of-0.5.0.md) beside other load, one took 3,195 ms, so the bound is still listed as a known issue.
 
 **Not built.** Handshakes on another thread. Certificate checks were about a quarter of the loop's samples in a profile of a restart with 24 nodes.
 

@@ -15,6 +15,8 @@
 
 Each worker had its own core. The stop itself still restarts all writers at once, which took up to 2,524 ms.
 
+**Still open.** In [six later runs](../../measurements/time-bounds-of-0.5.0.md) beside other load, the stop exceeded 3 s in four, and the restarted worker was excluded in the same four. No fix was tried. At the pace of a return, the moves would need about 20 s, and a stop may take 10 s.
+
 **Cost.** 500 jobs need about 20 s to use a returning worker. Up to 32 jobs move as before.
 
 **Tests.** `ManyJobsTest.movesJobsToAReturningWorkerInBatches`, `RebalanceLimiterTest`.
