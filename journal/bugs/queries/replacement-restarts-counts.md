@@ -10,6 +10,10 @@
 
 An independent model tester of this fix selected a second, equal count before the kept one, and 28 of 200 groups were wrong: a sum uses the first. That now stops too, until `column_names` exchanges the two (`stopsAReplacementThatListsAnEqualCountFirst`, which failed before). Another query is no remedy, because a sink with a backlog cannot be replaced.
 
+A second independent model tester found two remainders. The advice for equal counts used the table's names as the keys of `column_names`, so `sink update` refused it for a count that was already mapped. It now uses the query's (`advisesTheExchangeOfMappedCountsByTheirNamesInTheQuery`, which failed before).
+
+**Open.** A replacement can give the former count's name to a different count, and 76 of 200 groups were then wrong. The table has the same columns whether the user has only added the new one, which must stop, or has renamed the former column and added its name again, which must go on. A confirmation by the operator would separate them; it was not built, and no other code was tried. The expected failure is `keepsANullSumAfterAReplacementThatRedefinesACountsName`.
+
 Copying the counts, or comparing the two columns, was not built: either reads the whole table within a claim's 3 s. A rename reads no row, and leaves no outdated column for a later query.
 
 **Cost.** Such a replacement needs one `ALTER TABLE`. If the user has dropped the former column, only the user can fill the new one. A sink that has already committed is not checked.

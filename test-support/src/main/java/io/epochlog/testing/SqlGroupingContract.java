@@ -194,6 +194,36 @@ public abstract class SqlGroupingContract {
   }
 
   @Test
+  void advisesTheExchangeOfMappedCountsByTheirNamesInTheQuery() throws Exception {
+    String next = "s _row_count m c";
+    FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");
+    alterTable("ADD COLUMN m bigint");
+    job.replaceSink(
+        createSumOptions(next).withOption("column_names.c", "n"), ReplacementKind.INHERITED);
+
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains("column_names: {c: m, m: n}");
+    job.updateSink(
+        createSumOptions(next).withOption("column_names.c", "m").withOption("column_names.m", "n"));
+
+    commitSum(job, next, null);
+    assertThat(readSum("s _row_count n")).isEqualTo("0 2 1");
+  }
+
+  @Test
+  void keepsANullSumAfterAReplacementThatRedefinesACountsName() throws Exception {
+    String next = "s n m";
+    FakeCatalog.FakeJob job = submitCountedSum("s m n");
+    commitSum(job, "s m n", null);
+    job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
+
+    commitSum(job, next, Operation.DELETE, 0L);
+
+    String sum = readSum(next);
+    ExpectedFailure.assertFailsWith("0 0 1", () -> assertThat(sum).startsWith("null "));
+  }
+
+  @Test
   void stopsAReplacementWhoseFormerCountWasDropped() throws Exception {
     String next = "s _row_count _count_s";
     FakeCatalog.FakeJob job = submitCountedSum("s _row_count n");

@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.rpc.proto.QueryColumn;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 
@@ -50,7 +51,8 @@ final class SumCountCheck {
                 location.table(),
                 location.reader().describeTable(location.connection(), location.table()),
                 listColumns(lastWriter.get().options()),
-                columns)
+                columns,
+                options.columnNames())
             .findProblem();
     // The rows may be from another sink task's first commit.
     if (problem.isPresent() && location.hasRows() && !location.hasCommittedRows(claim)) {
@@ -87,7 +89,8 @@ final class SumCountCheck {
       TableName table,
       List<TableColumn> tableColumns,
       List<QueryColumn> formerColumns,
-      List<QueryColumn> columns) {
+      List<QueryColumn> columns,
+      ColumnNames columnNames) {
     Optional<String> findProblem() {
       for (QueryColumn sum : columns) {
         Optional<QueryColumn> formerSum = findFormerSum(sum);
@@ -140,8 +143,8 @@ final class SumCountCheck {
       // A sum uses the first of equal counts.
       if (reused.isPresent() && reused.get().toBuilder().setName(name).build().equals(count)) {
         return Optional.of(
-            "The two counts are equal, so exchange their columns: set the sink option column_names: {%1$s: %2$s, %2$s: %1$s}, and run epochlog sink update"
-                .formatted(formerName, name));
+            "The two counts are equal, so exchange their columns: set the sink option column_names: {%s: %s, %s: %s}, keep its other entries, and run epochlog sink update"
+                .formatted(getQueryName(reused.get()), name, getQueryName(count), formerName));
       }
       boolean hasColumn = findTableColumn(name).isPresent();
       Optional<TableColumn> abandoned = findTableColumn(formerName).filter(_ -> reused.isEmpty());
@@ -161,6 +164,15 @@ final class SumCountCheck {
                       table,
                       TableName.quoteIdentifier(abandoned.get().name()),
                       TableName.quoteIdentifier(name)));
+    }
+
+    /** The keys of {@code column_names} are the query's names, and not the table's. */
+    private String getQueryName(QueryColumn column) {
+      return columnNames.targetNames().entrySet().stream()
+          .filter(entry -> entry.getValue().equals(column.getName()))
+          .map(Map.Entry::getKey)
+          .findFirst()
+          .orElse(column.getName());
     }
 
     private Optional<TableColumn> findTableColumn(String name) {
