@@ -100,3 +100,16 @@ Independent model reviewers read these changes and ran nothing. "First version" 
 | `LogFixture.waitForJob`, `WarehouseFixture.waitForCommit` | The first repeats a failed request within the same timeout. The second also waits for the claims. | As strict | None: an unmet condition still fails. | |
 | The simulation; planted faults `commit-partial-epoch` and `answer-poll-of-removed-sink` | A new scenario; the others keep their draws. The patches follow moved code. | As strict | None. | |
 | `SuccessionTest`, `ConnectRecordTest`, `OwnershipIT`, `RestoredClusterTest`, `PositionHistoryTest`, `BrokerLogs`, `SourceJob`, `FakeCatalog` and the other fixtures | Moved tests, extracted methods, signatures and formatting. | As strict | None. | |
+
+## From 824e7577 on
+
+Models that had not written these changes read them.
+
+| Test, invariant or model | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
+|---|---|---|---|---|
+| `SinksStopOnlyForALoss` | Accepts a second stop of the vnodes whose rewind flags the leader has withdrawn. | **LESS STRICT**, for a changed requirement | A withdrawal without a reason, which only `SinkAdministrationTest` catches. Other vnodes and all rows are checked as before. | Require a leader change, a pause, a missing worker or a failing shard. |
+| `SqlValidRowContract.ordersTheReplaysOfTwoClustersThatHaveBothLeftTheTable` | The second replay now stops until `--allow-replay`, even in the right order. | **LESS STRICT** on availability, by a design decision | That stop. The rows are asserted as before. | None without a change of the product. |
+| `QueryOperationsIT.keepsASumOfZeroAfterAReplacementThatSelectsNoCount` | The expected failure became a test that runs the error's `ALTER TABLE`. | Stricter on values | None, apart from the manual step. | |
+| `ConnectRecordTest.rejectsAnEventThatMisstatesItsRow`, the restores of Flink SQL with `'plan-version' = '0.4'` | Tightened as listed above. The latter are in `restoredPlanOfRelease04SavesARepeatedDeleteOnce`. | Stricter | None. | |
+| `DiskShareIssuesTest`, `FormerPrimaryTest`, `PostgresSessionTest`, `SumCountsTest`, `EndedTopicTest`, `PositionHistoryTest`, `SqlSecondRunIT`, `PredecessorRestoreIT` | Expected failures became assertions. | Stricter | None. | |
+| Three planted faults; `SourceJob`, `SqlRetractionFixture` and a helper of `CancellationIT` | They follow moved code, or were extracted. | As strict | None. | |
