@@ -10,7 +10,7 @@
 
 On a real cluster, the increase was refused before the fix. After it, the increase was accepted and all rows were right, and the removal of the end was refused.
 
-**A regression.** At first `accept_order` overrode both comparisons. An independent model tester showed that its line stays in the job file after an increase, so a later raise saved older records without printing their keys. The value of `accept_raised_end` is the sum of the offsets that it covers, so it covers no further raise. `comparesTheRecordsAfterAnEndOnlyWhenTheEndIsRaised` failed with the former override.
+**A regression.** At first `accept_order` overrode both comparisons. An independent model tester showed that its line stays in the job file after an increase, so a later raise saved older records without printing their keys. `comparesTheRecordsAfterAnEndOnlyWhenTheEndIsRaised` failed with that override. The value of `accept_raised_end` was then the sum of the offsets that it covers, and a second tester showed that the sum can repeat after another increase: four keys ended stale. So the value now begins with the job's partition count.
 
 **Cost.** One request for each ended topic at an increase. The refusal moves to the update that raises the end.
 

@@ -75,14 +75,18 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
       return;
     }
 
-    // Each override has a value that covers no later update.
-    long deferredOffsetSum = updates.stream().mapToLong(TopicUpdate::sumDeferredEnds).sum();
+    // Each override has a value that covers no later update. The sum of the deferred offsets rises
+    // only until the next barrier, which raises the partition count.
+    String raisedEnd =
+        previous.values().stream().mapToInt(KafkaOptions::getPartitionCount).sum()
+            + "/"
+            + updates.stream().mapToLong(TopicUpdate::sumDeferredEnds).sum();
     if (updates.stream().anyMatch(TopicUpdate::readsDeferredRecords)
-        && topics.getFirst().acceptedDeferredOffsetSum() != deferredOffsetSum) {
+        && !topics.getFirst().acceptedRaisedEnd().equals(raisedEnd)) {
       checkOvertakenKeys(
           new OvertakenKeys(updates, schema, OvertakenKeys.Barrier.PREVIOUS),
           TopicState.END_OFFSETS,
-          KafkaOptions.ACCEPT_RAISED_END + ": " + deferredOffsetSum);
+          KafkaOptions.ACCEPT_RAISED_END + ": " + raisedEnd);
     }
     if (updates.stream().anyMatch(TopicUpdate::gainsPartitions)
         && updates.stream().anyMatch(TopicUpdate::recordsSavedOffsets)

@@ -41,7 +41,7 @@ public record KafkaOptions(
     int declaredPartitionCount,
     KeyOrderCheck keyOrderCheck,
     long acceptedOrderPartitionCount,
-    long acceptedDeferredOffsetSum,
+    String acceptedRaisedEnd,
     boolean checksHistory,
     long deleteRetentionMillis,
     DeadLetterOptions deadLetters,
@@ -110,7 +110,7 @@ public record KafkaOptions(
         (int) options.getLong(PARTITIONS, 0, 0, Integer.MAX_VALUE),
         options.getEnum(KEY_ORDER_CHECK, KeyOrderCheck.AUTO),
         options.getLong(ACCEPT_ORDER, 0),
-        options.getLong(ACCEPT_RAISED_END, 0),
+        options.getString(ACCEPT_RAISED_END, ""),
         options.getBoolean("check_history", true),
         options
             .getDuration("delete_retention", Duration.ofMillis(CleanupConfig.UNKNOWN_RETENTION))

@@ -58,7 +58,7 @@ class EndedTopicTest {
         assertUpdateResult(job, setup.setOption("partitions", "3"), "");
         job.assertCheckedUpdate(setup.setOption(endKey, "1"), "");
         // Neither the override of the increase nor that of the first raise covers the second.
-        setup.setOption("accept_order", "4").setOption("accept_raised_end", "1");
+        setup.setOption("accept_order", "4").setOption("accept_raised_end", "4/1");
         if (deletesRecords) {
           topic.deleteRecords(1, 1);
         }
@@ -67,10 +67,12 @@ class EndedTopicTest {
         job.assertCheckedUpdate(setup.setOption(endKey), expectedError);
 
         if (!expectedError.isEmpty()) {
+          // Nor does an override of the same offsets from before the increase.
+          job.updateJob(setup.setOption("accept_raised_end", "3/2"));
           assertThatThrownBy(() -> job.createSource().checkUpdatedInput(previous))
-              .hasMessageContaining("set accept_raised_end: 2 in");
+              .hasMessageContaining("set accept_raised_end: 4/2 in");
         }
-        job.updateJob(setup.setOption("accept_raised_end", "2"));
+        job.updateJob(setup.setOption("accept_raised_end", "4/2"));
         job.createSource().checkUpdatedInput(previous);
       }
     }
