@@ -105,6 +105,37 @@ class SqlSecondRunIT extends SqlRetractionFixture {
     assertThat(readCurrentRows()).containsExactly("[1, 10, 0]");
   }
 
+  /** The upsert input adds a ChangelogNormalize, whose empty state lacks the earlier keys. */
+  @Test
+  void refusesARestoreThatAddsANormalizer() throws Exception {
+    changes = List.of("+I[1, 10, 0]");
+    runToEnd(COLUMNS, "", COPY);
+    changes = List.of("+I[2, 20, 0]", "-D[1, 10, 0]", "-D[2, 20, 0]");
+    stopAtIndex(startJob(COLUMNS, START_WITHOUT_STATE, COPY, 1), 1);
+
+    inputMode = ChangelogMode.upsert();
+    assertThatThrownBy(() -> runToEnd(COLUMNS, "", COPY))
+        .hasStackTraceContaining("without this plan's ChangelogNormalize operator");
+    inputMode = ChangelogMode.all();
+    runToEnd(COLUMNS, "", COPY);
+
+    assertThat(readCurrentRows()).isEmpty();
+  }
+
+  @Test
+  void refusesARestoreThatAddsANormalizerToAUnion() throws Exception {
+    String query = COPY + " WHERE id < 5 UNION ALL " + COPY + " WHERE id >= 5";
+    configuration.setString("table.exec.sink.upsert-materialize", "NONE");
+    changes = List.of("+I[2, 20, 0]", "-D[2, 20, 0]");
+    stopAtIndex(startJob(COLUMNS, "", query, 1), 1);
+
+    inputMode = ChangelogMode.upsert();
+    runToEnd(COLUMNS, "", query);
+
+    List<String> rows = readCurrentRows();
+    ExpectedFailure.assertFailsWith("[2, 20, 0]", () -> assertThat(rows).isEmpty());
+  }
+
   @Test
   void storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion() throws Exception {
     String inputJobName = jobName;

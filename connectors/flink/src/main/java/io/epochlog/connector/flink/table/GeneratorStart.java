@@ -45,6 +45,10 @@ final class GeneratorStart implements Serializable {
   private final boolean startsWithoutState;
   private final boolean ignoresEarlierRows;
   private final boolean endsWithNormalizer;
+  private final Map<String, Boolean> repairOperators;
+
+  /** Whether each retraction must pass the repair operators, and they have the only state. */
+  private final boolean repairsWholeInput;
 
   /**
    * Whether the retractions of a restored query's rows would not reach a new generator in order.
@@ -66,6 +70,8 @@ final class GeneratorStart implements Serializable {
     startsWithoutState = options.get(EpochlogTableFactory.START_WITHOUT_STATE);
     ignoresEarlierRows = options.get(EpochlogTableFactory.IGNORE_EARLIER_ROWS);
     endsWithNormalizer = operators.endsWithNormalizer();
+    repairOperators = operators.listRepairOperators();
+    repairsWholeInput = operators.onlyRepairsChangelog() && operators.hasOneSource();
     boolean mayLackUpdateBefore = planVersion != PlanVersion.V0_5;
     needsRestoredRows =
         mayLackUpdateBefore || operators.endsWithMaterializer() || operators.hasRank();
@@ -104,6 +110,7 @@ final class GeneratorStart implements Serializable {
       verifyPlan(flags.get(HAS_UPSERT_PLAN));
       flags.put(HAS_UPSERT_PLAN, planVersion == PlanVersion.V0_4);
     }
+    verifyRepairOperators(flags, logHasRows);
     verifyColumns(
         context
             .getOperatorStateStore()
@@ -153,6 +160,22 @@ final class GeneratorStart implements Serializable {
           "the restored state of job %s is from a plan of release 0.4.0, which may lack this plan's ChangelogNormalize operator, so deletes would be lost; set 'plan-version' to '0.4' in the table that the job writes"
               .formatted(jobName));
     }
+  }
+
+  /**
+   * Flink restores an added operator with empty state, so it would drop the earlier rows' deletes.
+   */
+  private void verifyRepairOperators(
+      BroadcastState<String, Boolean> flags, BooleanSupplier logHasRows) throws Exception {
+    for (Map.Entry<String, Boolean> operator : repairOperators.entrySet()) {
+      boolean isAdded = operator.getValue() && Boolean.FALSE.equals(flags.get(operator.getKey()));
+      if (isAdded && repairsWholeInput && !ignoresEarlierRows && logHasRows.getAsBoolean()) {
+        throw createRefusal(
+            "the restored state of job %s is from a plan without this plan's %s operator, which would drop the updates and deletes of the earlier rows. Restore it with the source table and the settings that took it. If the input changes no earlier row, set 'sink.ignore-earlier-rows' to 'true' instead"
+                .formatted(jobName, operator.getKey()));
+      }
+    }
+    flags.putAll(repairOperators);
   }
 
   private void verifyColumns(BroadcastState<String, Integer> precisionsByName) throws Exception {

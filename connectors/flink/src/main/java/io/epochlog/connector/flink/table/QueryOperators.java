@@ -1,6 +1,7 @@
 package io.epochlog.connector.flink.table;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
@@ -100,6 +101,16 @@ record QueryOperators(Transformation<?> last) {
     return !stateful.isEmpty()
         && stateful.stream()
             .allMatch(operator -> hasType(operator, MATERIALIZER) || hasType(operator, NORMALIZER));
+  }
+
+  /** Returns for each type of operator that repairs a changelog whether the query has one. */
+  Map<String, Boolean> listRepairOperators() {
+    return Map.of(NORMALIZER, hasOperator(NORMALIZER), MATERIALIZER, hasOperator(MATERIALIZER));
+  }
+
+  boolean hasOneSource() {
+    return last.getTransitivePredecessors().stream()
+        .allMatch(operator -> operator.getInputs().size() <= 1);
   }
 
   /**
