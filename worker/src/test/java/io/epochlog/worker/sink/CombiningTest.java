@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.TruncationPoints;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -102,6 +103,31 @@ class CombiningTest extends SinkTaskFixture {
     assertDeliveredWithin(10);
     assertThat(sink.committedRowCount).isEqualTo(2 * 16 * 30);
     assertThat(server.readBytes - outageBytes).isLessThan(outageBytes / 4);
+  }
+
+  /** The even vnodes read their long gaps again, and so separate the short gaps of the odd ones. */
+  @Test
+  void needsFewTransactionsAfterAFailoverThatLeavesScatteredGaps() {
+    SinkTaskController sinkTask = startSinkTask();
+    ingestForSeconds(40);
+    assertDeliveredWithin(5);
+    sink.refusing = true;
+    ingestForSeconds(30);
+    sinkTask.closeSinkTask();
+    setSinkProgress(log.vnodes, 38, 38 * 30);
+    TruncationPoints.Builder start = log.getPoints(log.vnodes, 38).toBuilder();
+    for (int vnode = 0; vnode < getVnodeCount(); vnode += 2) {
+      setSinkProgress(new VnodeRange(vnode, vnode + 1), 0, 0);
+      start.setEpochs(vnode, 0).setNextSequences(vnode, 0).setStoredBytes(vnode, 0);
+    }
+    int commitCount = sink.commitCount;
+
+    sink.refusing = false;
+    server.sinkTaskResponse.clearTruncatedEpochSum();
+    startSinkTask(sink, start.build());
+
+    assertDeliveredWithin(20);
+    assertThat(sink.commitCount - commitCount).isLessThan(getVnodeCount() / 2);
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.epochlog.worker.sink.backlog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
@@ -30,6 +29,12 @@ public final class CombinedBacklog {
       return tables.stream().mapToLong(table -> table.getSize().changeCount()).sum();
     }
   }
+
+  /** The vnodes whose gaps one delivery fills, and its last epoch. */
+  private record Gap(VnodeRange vnodes, long lastEpoch) {}
+
+  /** A worker combines about this many rows in the time of the smallest transaction. */
+  private static final long ROWS_PER_TRANSACTION = 10_000;
 
   private final VnodeRange vnodes;
   private final List<VnodeBacklog> backlogs;
@@ -83,8 +88,40 @@ public final class CombinedBacklog {
    */
   Optional<StreamRange> findGap() {
     backlogs.forEach(VnodeBacklog::extendRefusedGap);
-    int start = Iterables.indexOf(backlogs, VnodeBacklog::hasGap);
-    if (start < 0) {
+    return findGapFrom(0)
+        .map(gap -> describeRows(gap.vnodes(), VnodeBacklog::getCommitted, gap.lastEpoch()));
+  }
+
+  /**
+   * Drops the tables after gaps if it is faster to combine all those rows again than to fill each
+   * range of gaps in its own transaction, and returns whether it did. Needs a boundary.
+   */
+  boolean discardScatteredGaps() {
+    long gapCount = 0;
+    for (Optional<Gap> gap = findGapFrom(0);
+        gap.isPresent();
+        gap = findGapFrom(gap.get().vnodes().end() - vnodes.start())) {
+      gapCount++;
+    }
+    List<VnodeBacklog> discarded = backlogs.stream().filter(VnodeBacklog::hasLostRows).toList();
+    long rowCount =
+        discarded.stream()
+            .mapToLong(
+                backlog -> backlog.getScanned().nextSequence() - backlog.getStored().nextSequence())
+            .sum();
+    if (discarded.isEmpty() || rowCount >= (gapCount - 1) * ROWS_PER_TRANSACTION) {
+      return false;
+    }
+    discarded.forEach(VnodeBacklog::discardTables);
+    return true;
+  }
+
+  private Optional<Gap> findGapFrom(int firstIndex) {
+    int start = firstIndex;
+    while (start < backlogs.size() && !backlogs.get(start).hasGap()) {
+      start++;
+    }
+    if (start == backlogs.size()) {
       return Optional.empty();
     }
     int end = start;
@@ -100,10 +137,7 @@ public final class CombinedBacklog {
       end = backlog.hasGap() ? index + 1 : end;
     }
     return Optional.of(
-        describeRows(
-            new VnodeRange(vnodes.start() + start, vnodes.start() + end),
-            VnodeBacklog::getCommitted,
-            lastEpoch));
+        new Gap(new VnodeRange(vnodes.start() + start, vnodes.start() + end), lastEpoch));
   }
 
   /** Records that a transaction has committed {@code selection}. */

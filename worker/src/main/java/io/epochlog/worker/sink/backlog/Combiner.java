@@ -152,6 +152,9 @@ public final class Combiner {
         closeStream();
       }
     }
+    if (backlog.discardScatteredGaps()) {
+      closeStream();
+    }
   }
 
   /**

@@ -222,6 +222,11 @@ final class VnodeBacklog {
     return getFirstSequence() > stored.nextSequence();
   }
 
+  /** Returns whether it has a gap whose rows may be combined, because the sink refused none. */
+  boolean hasLostRows() {
+    return hasGap() && refusedEpoch <= committed.epoch();
+  }
+
   /** Returns the lowest epoch after which a delivery of the gap may end. */
   long getMinGapEpoch() {
     return hasGap() ? Math.min(gapEpoch, getMaxGapEpoch()) : 0;
