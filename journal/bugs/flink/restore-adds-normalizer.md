@@ -8,8 +8,8 @@
 
 **Fix.** The sink's state records which of the two the plan has. A restore that adds one is refused if the query has one source and no other state, and the log has rows.
 
-**Open.** With several sources, the operator may belong to an added source, which is correct, and the sink does not record the sources of its plan. That record was not built. A savepoint of 0.4.0 has no record at all.
+**Open.** With several sources, the operator may belong to an added source, which is correct, and the sink does not record the sources of its plan. That record was not built. A savepoint of 0.4.0 has no record at all. Nor has one of an insert-only query or a keyless table, as an independent model tester of this fix showed; the latter may already have the normalizer. No code was tried for these.
 
 **Cost.** Two flags in the state.
 
-**Tests.** `SqlSecondRunIT.refusesARestoreThatAddsANormalizer`; before the fix, its restore kept both deleted rows. `refusesARestoreThatAddsANormalizerToAUnion` is an expected failure.
+**Tests.** `SqlSecondRunIT.refusesARestoreThatAddsANormalizer`; before the fix, its restore kept both deleted rows. `refusesARestoreThatAddsANormalizerToAUnion` and `refusesARestoreThatAddsANormalizerAfterOnlyInserts` are expected failures.

@@ -137,6 +137,19 @@ class SqlSecondRunIT extends SqlRetractionFixture {
   }
 
   @Test
+  void refusesARestoreThatAddsANormalizerAfterOnlyInserts() throws Exception {
+    inputMode = ChangelogMode.insertOnly();
+    changes = List.of("+I[2, 20, 0]", "-D[2, 20, 0]");
+    runAndStop(COLUMNS, COPY, 1);
+
+    inputMode = ChangelogMode.upsert();
+    runToEnd(COLUMNS, "", COPY);
+
+    List<String> rows = readCurrentRows();
+    ExpectedFailure.assertFailsWith("[2, 20, 0]", () -> assertThat(rows).isEmpty());
+  }
+
+  @Test
   void storedPlanOfASecondRunKeepsItsRetractionsAtARestoreWithoutAPlanVersion() throws Exception {
     String inputJobName = jobName;
     changes = List.of("+I[2, 20, 0]");
