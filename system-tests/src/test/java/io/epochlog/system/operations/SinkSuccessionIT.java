@@ -252,12 +252,14 @@ class SinkSuccessionIT extends WarehouseFixture {
    * Makes the server hold a commit that it has received, until the session of {@code statement}
    * ends.
    */
+  /** The commit outlasts its connection, as it does on a server that cannot check connections. */
   private void submitJobWithBlockedCommit(Statement statement, String sinkUrl) throws Exception {
     executeSql(
         url,
         """
         CREATE TABLE events (id bigint, day date);
         CREATE FUNCTION delay_commit() RETURNS trigger LANGUAGE plpgsql
+          SET client_connection_check_interval = 0
           AS 'BEGIN PERFORM pg_advisory_xact_lock(7); RETURN NEW; END';
         CREATE TABLE pending (id integer);
         CREATE CONSTRAINT TRIGGER delay AFTER INSERT ON pending INITIALLY DEFERRED
