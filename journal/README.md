@@ -86,6 +86,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [SQL sinks](decisions/sql-sinks.md)
 - [Small commits in the SQL sinks](decisions/sql-small-commits.md)
 - [Tables that lose, skip or quote rows](decisions/sql-table-checks.md)
+- [Audit of the state machine against release 0.4.0](decisions/state-machine-audit-0.5.0.md)
 - [A SQL target records its writers](decisions/table-ownership.md)
 - [Progress on every attempt](decisions/transaction-size.md)
 - [Transport](decisions/transport.md)
@@ -127,6 +128,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
 - [What a 50 ms interval costs](measurements/short-intervals.md)
+- [Time bounds after the fixes of 0.5.0](measurements/time-bounds-of-0.5.0.md)
 
 ## bugs/administration
 
@@ -185,7 +187,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A node deleted a replica that the metadata listed](bugs/blobs/copy-deleted-after-unknown-outcome.md)
 - [A writer that could not reach one blob node filled the others](bugs/blobs/cut-writer-fills-disks.md)
 - [A failed Raft fsync, a restart and a reboot lost every later checkpoint](bugs/blobs/failed-fsync-then-reboot.md)
-- [An external job is stuck before its first checkpoint, below its disk share](bugs/blobs/first-checkpoint-below-share.md)
+- [An external job was stuck before its first checkpoint, below its disk share](bugs/blobs/first-checkpoint-below-share.md)
 - [A frozen blob node that was alone in its zone delayed checkpoints beyond 500 ms](bugs/blobs/frozen-node-of-small-zone.md)
 - [A job stayed throttled behind one full blob node](bugs/blobs/job-stuck-behind-one-full-node.md)
 - [With fewer than three usable blob nodes, an open blob stayed at one replica](bugs/blobs/last-replica-of-open-blob.md)
@@ -226,6 +228,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A leader that was cut from one of three blob nodes never handed over](bugs/consensus/leader-cut-from-one-of-three.md)
 - [A leader with a corrupt segment or a short snapshot kept a follower down](bugs/consensus/leader-with-damaged-files.md)
 - [A lossy leader was replaced late](bugs/consensus/lossy-leader-replaced-late.md)
+- [Members of two releases could apply two commands differently](bugs/consensus/members-diverge-before-finalization.md)
 - [A new leader gave work to an excluded worker](bugs/consensus/new-leader-uses-excluded-worker.md)
 - [A command above 8 MiB was reported as a change of leader](bugs/consensus/oversized-command-reported-as-leader-change.md)
 - [Partial views moved the leadership back and forth](bugs/consensus/partial-views-move-the-leadership.md)
@@ -242,8 +245,10 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`consume` committed rows that the next program had never read](bugs/consumers/consume-commits-unread-rows.md)
 - [The raise to feature level 0.5 ended every consumer's readers](bugs/consumers/finalization-ends-readers.md)
 - [A reader hung after it had committed its predecessor's barrier](bugs/consumers/late-commit-hangs-reader.md)
+- [A new reader committed a barrier that a restore had discarded](bugs/consumers/new-reader-commits-discarded-barrier.md)
 - [A column named `_seq` replaced a printed row's position](bugs/consumers/position-column-shadowed.md)
 - [`LogReader` went on after an exception in `handleBarrier`](bugs/consumers/reader-continues-after-failed-barrier.md)
+- [A running reader waited forever after a restore of an idle job](bugs/consumers/reader-hangs-after-restore.md)
 - [A superseded `ConsumerJob` overwrote its successor's totals](bugs/consumers/superseded-example-overwrites-totals.md)
 - [`sink commit` refused a token after a notice of the JVM](bugs/consumers/token-has-jvm-notice.md)
 
@@ -324,13 +329,17 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [After a savepoint was moved, a restore of its predecessor discarded the savepoint's rows](bugs/flink/moved-savepoint-loses-rows.md)
 - [A run without its predecessor's state moves keys without a barrier](bugs/flink/new-run-moves-keys.md)
 - [On Flink 2.3, a delete failed a SQL job with a `NOT NULL` column](bugs/flink/not-null-column-fails-delete.md)
+- [A copy with the plan of 0.4.0 cannot move from Flink 1.20 to 2.3](bugs/flink/old-plan-blocks-flink-upgrade.md)
 - [A refused embedded checkpoint passes at the next attempt](bugs/flink/refused-cut-passes-on-retry.md)
 - [A refused Flink job commits its savepoint first](bugs/flink/refused-job-commits-savepoint.md)
 - [After a restore with reordered columns, the SQL sink saved retractions with swapped values](bugs/flink/reordered-columns-wrong-retractions.md)
+- [A restore that added a normalizer dropped the deletes of earlier rows](bugs/flink/restore-adds-normalizer.md)
+- [A restored second run dropped the retractions of earlier rows](bugs/flink/restore-without-plan-version-drops-deletes.md)
 - [A restored SQL job of 0.4.0 saved repeated deletes](bugs/flink/restored-plan-repeats-deletes.md)
 - [A `retract` table with a `PRIMARY KEY` never removed rows that a filter had removed](bugs/flink/retract-source-drops-removal.md)
 - [A second application discards a stored checkpoint](bugs/flink/second-job-discards-checkpoint.md)
 - [The SQL sink dropped the retractions of keys that an earlier run had written](bugs/flink/second-run-drops-deletes.md)
+- [A second SQL run saved a repeated delete twice](bugs/flink/second-run-repeats-deletes.md)
 - [With `sink.parallelism`, the SQL sink saved a key's rows out of order](bugs/flink/sink-parallelism-reorders-keys.md)
 - [The keys of a sole embedded writer are not checked](bugs/flink/sole-writer-keys-unchecked.md)
 - [The Flink source stalled on a backlog with Flink's default memory](bugs/flink/source-exhausts-direct-memory.md)
@@ -351,6 +360,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [`$key` stored Kafka Connect's envelope](bugs/formats/connect-scalar-key.md)
 - [A correction could not set a `$event` column](bugs/formats/correction-event-columns.md)
 - [A generated column became null, and a waiting event doubled its row](bugs/formats/debezium-absent-fields.md)
+- [A null became its column's default](bugs/formats/debezium-default-replaces-null.md)
 - [An outage emptied the sample of a Debezium snapshot's columns](bugs/formats/debezium-incomplete-sample.md)
 - [An infinite timestamp was stored as the year 294247](bugs/formats/debezium-infinite-timestamp.md)
 - [The elements of `jsonb[]` became strings](bugs/formats/debezium-json-array-double-encoded.md)
@@ -388,6 +398,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 - [Each hung call doubled an Iceberg lane's timeout for good](bugs/iceberg/coordinated-timeout-never-decays.md)
 - [A reload made the Iceberg catalog's commits asynchronous](bugs/iceberg/iceberg-asynchronous-commit.md)
+- [The documented backfill stopped an Iceberg sink as a replay](bugs/iceberg/iceberg-backfill-stops.md)
 - [An Iceberg catalog stayed on a former primary, or shared its session](bugs/iceberg/iceberg-catalog-former-primary.md)
 - [A restored Iceberg catalog referred to a deleted metadata file](bugs/iceberg/iceberg-catalog-restore.md)
 - [A commit from a clock that was ahead stopped the Iceberg sink](bugs/iceberg/iceberg-clock-ahead.md)
@@ -430,6 +441,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Dead letters throttled their partition](bugs/kafka/dead-letters-throttled-their-partition.md)
 - [Removing an end added no order barrier](bugs/kafka/end-latest-without-barrier.md)
 - [`job update` set an end that the job had passed](bugs/kafka/end-update-race.md)
+- [An ended topic got a partition increase refused](bugs/kafka/ended-topic-blocks-increase.md)
 - [Going back to 0.3.0 delivered unchecked rows](bugs/kafka/going-back-skips-key-check.md)
 - [A growth misordered tombstones for a sink with `version_column`](bugs/kafka/growth-version-tombstone.md)
 - [`job update` never continued a grown topic beside a busy one](bugs/kafka/growth-with-busy-topic.md)
@@ -539,9 +551,10 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A Valkey sum restarts at 0 after another client deletes its hash (open)](bugs/queries/deleted-valkey-hash.md)
 - [An upsert stopped at rows that its filter excluded](bugs/queries/filtered-key-stops-upsert.md)
 - [A filtered row with a null version deleted its key](bugs/queries/filtered-null-version.md)
+- [Two jobs with different sums share a SQL table's row count (open)](bugs/queries/jobs-share-a-row-count.md)
 - [`last` keeps the value of a retracted row (open)](bugs/queries/last-keeps-retracted-value.md)
 - [A lone `UPDATE_AFTER` counts twice in a grouped sink (open)](bugs/queries/lone-update-after.md)
-- [A replacement confuses a sum of zero with null in a SQL table (open)](bugs/queries/replacement-restarts-counts.md)
+- [A replacement confused a sum of zero with null in a SQL table](bugs/queries/replacement-restarts-counts.md)
 
 ## bugs/retention
 
@@ -589,6 +602,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A reload made the PostgreSQL sink commit asynchronously](bugs/sql/asynchronous-commit-after-reload.md)
 - [A backfill hid a key's move from the sink that keeps `last`](bugs/sql/backfill-hides-moved-key.md)
 - [A versioned sink ignored keys that were created again after a tombstone and a barrier](bugs/sql/barrier-ignored-after-tombstone.md)
+- [A rate-limited sink wrote in bursts long after a lock conflict](bugs/sql/bursts-outlast-lock-conflict.md)
 - [A `bytea[]` column stored the Base64 text of each element](bugs/sql/bytea-array-stores-base64.md)
 - [A column that was added before the first claim never reached an existing table](bugs/sql/column-added-before-first-claim.md)
 - [`last` and `increment` dropped a composite value with a null field](bugs/sql/composite-value-is-dropped.md)
@@ -602,6 +616,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [An ended sink could still commit](bugs/sql/ended-sink-still-commits.md)
 - [`min` and `max` of a string depended on transaction boundaries outside UTF-8](bugs/sql/extremum-in-other-encoding.md)
 - [A failover hid a dropped progress table, and a restore doubled dead letters](bugs/sql/failover-hides-dropped-progress.md)
+- [A failover slowed a grouped sink to under 10 rows/s](bugs/sql/failover-scatters-gaps.md)
 - [A late parent row made dead letters if its table lacked `_vnode`](bugs/sql/foreign-key-without-positions.md)
 - [`deleted_keys: forget` discarded the job's own deletes after an idle job](bugs/sql/forget-discards-own-deletes.md)
 - [A former primary got the rows of its promoted standby](bugs/sql/former-primary-gets-rows.md)
@@ -618,6 +633,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Four ways past the check for a key in two partitions](bugs/sql/key-check-gaps.md)
 - [The check of key order starts without the positions of earlier rows](bugs/sql/key-check-starts-without-positions.md)
 - [A sink took the key table of another table of its table's name](bugs/sql/key-table-of-replaced-table.md)
+- [A new keyed sink never started through a pool of one session](bugs/sql/keyed-sink-needs-two-sessions.md)
 - [A missing partition or a late parent row made dead letters of valid rows](bugs/sql/late-parent-makes-dead-letters.md)
 - [A later job hid a moved key, or stopped the first job falsely](bugs/sql/later-job-hides-moved-key.md)
 - [An index build on an old partition stopped the sink](bugs/sql/locks-of-unwritten-partitions.md)
@@ -659,6 +675,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
 - [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)
 - [SQLite took an equal float version for an older one](bugs/sql/sqlite-float-versions.md)
+- [PostgreSQL kept executing a paused sink's statement](bugs/sql/statement-outlasts-pause.md)
 - [A replacement missed its predecessor's progress, or trusted an outdated one](bugs/sql/successor-misreads-progress.md)
 - [Transaction pooling failed obscurely, and leaked settings](bugs/sql/transaction-pooling.md)
 - [Errors named no column or constraint unless the server spoke English](bugs/sql/translated-errors.md)
@@ -693,6 +710,8 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [One large vnode exhausted the heap of a Valkey sink's worker](bugs/valkey/hot-vnode-heap.md)
 - [The model tests had no fault within a commit](bugs/valkey/model-has-no-fault-within-a-commit.md)
 - [A dropped job's query stopped a versioned sink on its prefix](bugs/valkey/other-jobs-query-stops-sink.md)
+- [A reloaded Valkey job counted the rows of a null sum twice](bugs/valkey/reloaded-null-sum.md)
+- [A Valkey or Iceberg replacement stopped as a replay after a backfill](bugs/valkey/replacement-after-backfill-stops.md)
 - [A Valkey replacement with another column list forgot the versions](bugs/valkey/replacement-forgets-versions.md)
 - [A Valkey replacement did not notice the loss of its predecessor's rows](bugs/valkey/replacement-hides-loss.md)
 - [A Valkey replacement on a new server stopped if a sink task claimed late](bugs/valkey/replacement-late-claim.md)
@@ -700,5 +719,6 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A Valkey restart stopped the sink with a false error](bugs/valkey/restart-stops-sink.md)
 - [A Valkey claim never finished its scan of a large server](bugs/valkey/scan-exceeds-claim.md)
 - [A failover stopped a new Valkey sink on a filled prefix](bugs/valkey/shared-prefix-failover.md)
+- [Two Valkey jobs with different sums shared one row count](bugs/valkey/shared-row-count.md)
 - [A Valkey upsert trusted its job's old versions](bugs/valkey/stale-version-state.md)
 - [A Valkey upsert applied an update as a delete](bugs/valkey/update-deletes-hash.md)

@@ -112,4 +112,5 @@ Models that had not written these changes read them.
 | `QueryOperationsIT.keepsASumOfZeroAfterAReplacementThatSelectsNoCount` | The expected failure became a test that runs the error's `ALTER TABLE`. | Stricter on values | None, apart from the manual step. | |
 | `ConnectRecordTest.rejectsAnEventThatMisstatesItsRow`, the restores of Flink SQL with `'plan-version' = '0.4'` | Tightened as listed above. The latter are in `restoredPlanOfRelease04SavesARepeatedDeleteOnce`. | Stricter | None. | |
 | `DiskShareIssuesTest`, `FormerPrimaryTest`, `PostgresSessionTest`, `SumCountsTest`, `EndedTopicTest`, `PositionHistoryTest`, `SqlSecondRunIT`, `PredecessorRestoreIT` | Expected failures became assertions. | Stricter | None. | |
+| `SinkSuccessionIT.submitJobWithBlockedCommit` | Its trigger turns off the server's check of the connection, which would end the commit that the tests need in flight. | As strict, for a changed requirement | None: the assertions and timeouts are unchanged. | |
 | Three planted faults; `SourceJob`, `SqlRetractionFixture` and a helper of `CancellationIT` | They follow moved code, or were extracted. | As strict | None. | |

@@ -10,23 +10,39 @@ Two earlier series shared all the busy cores, at a load average of about 200. In
 
 At `11402344` all 116 applied exactly, compiled and were caught, and so were all 117 at `c9cd2ff8`.
 
+The full check was not repeated after `c9cd2ff8`, and three patches have since followed moved code.
+
 ## New seeds
 
-At `c9cd2ff8`, 20,000 ordinary seeds from 92000000 passed. So did 1,000 seeds from 93000000 of each of `external`, `small-disks`, both blob node and both stale answer scenarios, `worker-shortage`, `sparse-job`, `restores` and `upgrade`. One seed of `external-small-disks` [failed](../bugs/blobs/first-checkpoint-below-share.md). That scenario and the twelve others did not finish 1,000 seeds in the available time.
+| Commit | Seeds that passed |
+|---|---|
+| `c9cd2ff8` | 20,000 ordinary, and 1,000 each of ten other scenarios |
+| `824e7577` | 1,000 each of the remaining 13 scenarios, except [one](../bugs/blobs/first-checkpoint-below-share.md) of `external-small-disks`, which is now fixed |
+| `68a3c695` | 1,000 each of ten scenarios. Ten seeds of three others failed at a stop that [the checker did not know](../bugs/retention/rewind-flags-cover-other-shard.md). |
+| `1b0262a2` | The seeds of those three again, 20,000 of them ordinary, and 1,000 each of eight others. One of 1,000 seeds of `sparse-job` failed. |
+| `d213f181` | 20,000 ordinary, and 1,000 each of `rewinds` and `restores` |
+
+That seed of `sparse-job` is 94000508, and it fails at `824e7577` too. `CreditWaitsForAllWriters` reports credit before the first poll of a delayed writer, just after the new leader has started another generation. The check does not distinguish generations, so it may be at fault rather than the product. That is not established.
+
+## The record against the promises
+
+At `c8405666`, an independent model tester ran five loads under kills, freezes, partitions and failovers, with PostgreSQL, SQLite, Valkey and Kafka sinks and with consumers. No row was lost, doubled or reordered, and its checkers reported every planted violation. It found a [slow sink after a failover](../bugs/sql/failover-scatters-gaps.md). Its records did not cover time bounds, restores, upgrades, security, files, Flink or Iceberg.
+
+At `a9212ac0`, the main job ran at up to 70,000 rows/s with 400 actors from Kafka into PostgreSQL and Valkey, through an outage of 180 s, failovers, kills and rescales. The results of all 18,912,040 rows were exact, and the longest checkpoint took 1,776 ms.
 
 ## The scripts of earlier bugs
 
-195 scripts of independent model testers ran once at `11402344`, under the same load. They cover the wrong results of 0.2.0 and the bugs of 0.4.0, without those of time bounds. 168 passed. Sixteen of the others ran again at `490689e7` on a quieter machine, with `--commit-on-write` where they pipe `consume`, and 13 of those passed. The remaining 14:
+196 scripts of independent model testers ran once, at `824e7577` or `a9212ac0`, with `--commit-on-write` where they pipe `consume`. They cover the wrong results of 0.2.0 and the bugs of 0.4.0, without those of [time bounds](time-bounds-of-0.5.0.md). 179 passed. Three more passed with a longer timeout, a longer observation or more rows, which their harnesses needed. 42 of them passed again at `c8405666`. The remaining 14:
 
 | Scripts | Result |
 |---|---|
-| Debezium's silent differences | Three of five tables differ. A known issue. |
+| Debezium's silent differences | Two of five tables differ without an error. A known issue. |
 | `--allow-replay` around the upgrade | The sink stops before its first row. A known issue. |
-| Rejected records of a grown topic; Debezium's record keys; a missing dead-letter topic | Each times out at an intended stop, which the status names. The last [named the wrong topic](../bugs/kafka/missing-letter-topic-names-source.md). Their later cases did not run. |
-| `consume` into a pipe; a column named `_seq` | The intended refusals. |
+| An embedded application's store is rolled back | Its rows are lost. That is [outside the fault model](../decisions/restore-of-a-predecessor.md). |
+| Rejected records of a grown topic; Debezium's record keys; a missing dead-letter topic | Each times out, at an intended stop when its status was last read. The last [named the wrong topic](../bugs/kafka/missing-letter-topic-names-source.md). Their later cases did not run. |
+| `consume` into a pipe, without that option; a column named `_seq` | The intended refusals. |
 | `sink pause` of a frozen worker | The command fails after its timeout, as documented. |
-| A superseded `ConsumerJob` | Exact in four attempts. In the fifth the successor did not finish, probably because the frozen process held the state file's lock. |
+| A superseded `ConsumerJob` | Exact in two attempts. In the third the successor did not finish, probably because the frozen process held the state file's lock. |
 | Temporary files of S3 uploads | The script checks the file's mode; by the code, its directory is private. |
-| An update without `partitions`; a sole writer's keys | Each expects a refusal that 0.4.0 already omitted. No key was stale in the second. |
+| An update without `partitions`; a sole writer's keys | Each expects a refusal that 0.4.0 already omitted. |
 | A failover after a removal | Its standby lags by more than the retention. |
-| The operator's soak test | Started without its arguments, so it did not run. |

@@ -10,6 +10,8 @@
 
 **Open.** With several sources, the operator may belong to an added source, which is correct, and the sink does not record the sources of its plan. That record was not built. A savepoint of 0.4.0 has no record at all. Nor has one of an insert-only query or a keyless table, as an independent model tester of this fix showed; the latter may already have the normalizer. No code was tried for these.
 
-**Cost.** Two flags in the state.
+The removal of `sink.ignore-earlier-rows` after a restore that has added the operator is accepted too.
+
+**Cost.** Two flags in the state. A log with only empty checkpoints counts as having rows, so such a restore needs `sink.ignore-earlier-rows`.
 
 **Tests.** `SqlSecondRunIT.refusesARestoreThatAddsANormalizer`; before the fix, its restore kept both deleted rows. `refusesARestoreThatAddsANormalizerToAUnion` and `refusesARestoreThatAddsANormalizerAfterOnlyInserts` are expected failures.
