@@ -20,7 +20,7 @@ The full check was not repeated after `c9cd2ff8`, and three patches have since f
 | `824e7577` | 1,000 each of the remaining 13 scenarios, except [one](../bugs/blobs/first-checkpoint-below-share.md) of `external-small-disks`, which is now fixed |
 | `68a3c695` | 1,000 each of ten scenarios. Ten seeds of three others failed at a stop that [the checker did not know](../bugs/retention/rewind-flags-cover-other-shard.md). |
 | `1b0262a2` | The seeds of those three again, 20,000 of them ordinary, and 1,000 each of eight others. One of 1,000 seeds of `sparse-job` failed. |
-| `d213f181` | 20,000 ordinary, and 1,000 each of `rewinds` and `restores` |
+| `d213f181` | 20,000 ordinary, and 1,000 each of `rewinds`, `restores`, `pipelined-passes` and `order-barriers` |
 
 That seed of `sparse-job` is 94000508, and it fails at `824e7577` too. `CreditWaitsForAllWriters` reports credit before the first poll of a delayed writer, just after the new leader has started another generation. The check does not distinguish generations, so it may be at fault rather than the product. That is not established.
 

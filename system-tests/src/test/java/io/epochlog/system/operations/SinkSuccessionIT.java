@@ -250,9 +250,8 @@ class SinkSuccessionIT extends WarehouseFixture {
 
   /**
    * Makes the server hold a commit that it has received, until the session of {@code statement}
-   * ends.
+   * ends. The commit outlasts its connection, as on a server that cannot check connections.
    */
-  /** The commit outlasts its connection, as it does on a server that cannot check connections. */
   private void submitJobWithBlockedCommit(Statement statement, String sinkUrl) throws Exception {
     executeSql(
         url,
