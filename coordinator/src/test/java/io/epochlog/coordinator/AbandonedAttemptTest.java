@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A crashed writer's cuts fill the job's disk space, and its successor is backpressured. */
+/** A crashed writer's segments fill the job's disk space, and its successor is backpressured. */
 class AbandonedAttemptTest extends ExternalRunFixture {
   private static final long EMBEDDED = 0;
   private static final int ROW_COUNT = 2_000_000;

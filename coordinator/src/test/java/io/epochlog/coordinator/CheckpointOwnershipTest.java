@@ -237,7 +237,7 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
         "may be stored and is not committed", () -> verifyRestore(fetchStart(SECOND_RUN)));
   }
 
-  /** An engine stores a checkpoint only once its cuts are staged. */
+  /** An engine stores a checkpoint only once its segments are staged. */
   @Test
   void checkpointOfAWriterThatClosedBeforeItsFirstCutBlocksNoOtherRun() {
     ScriptedAttempt writer = openWriter(FIRST_RUN);
@@ -289,7 +289,7 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
 
     commitCheckpoint(repeated.toBuilder().addSegments(cut).setEndsRun(true).build());
 
-    assertThat(coordinator.getState().getBlobs().findBlob(blobId).getStagedCutCount()).isZero();
+    assertThat(coordinator.getState().getBlobs().findBlob(blobId).getStagedSegmentCount()).isZero();
   }
 
   @Test

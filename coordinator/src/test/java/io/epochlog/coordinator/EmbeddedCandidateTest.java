@@ -96,7 +96,7 @@ class EmbeddedCandidateTest extends ExternalRunFixture {
     }
 
     ExpectedFailure.assertFailsWith(
-        "the cuts of writer attempt 1 were discarded", () -> restoreCheckpoint(storedLate));
+        "the segments of writer attempt 1 were discarded", () -> restoreCheckpoint(storedLate));
 
     assertRows(0, 1000);
   }

@@ -94,7 +94,7 @@ class ExternalCheckpointTest {
     CompletableFuture<Response> applied = coordinator.sendRequest(high.createStageRequest(2));
     ExternalCheckpoint first = createNext(INITIAL, low.getLastSegment(), high.getLastSegment());
 
-    assertRefused(() -> commit(first), "names cut 1 of writer attempt 1");
+    assertRefused(() -> commit(first), "names segment 1 of writer attempt 1");
     coordinator.runFor(Duration.ofMillis(200));
     assertThat(RpcException.convertFailure(refused.exceptionNow()).getCode())
         .isEqualTo(ErrorCode.NOT_LEADER);
@@ -175,8 +175,8 @@ class ExternalCheckpointTest {
     StagedCutMessage wideSegment = openWriter("wide", 0, 8).stageCut(1);
 
     assertRefused(() -> commit(createNext(INITIAL, lowSegment)), "covers 4 of 8 vnodes");
-    assertRefused(() -> commit(createNext(INITIAL, lowSegment, lowSegment)), "exactly one cut");
-    assertRefused(() -> commit(createNext(INITIAL, lowSegment, wideSegment)), "exactly one cut");
+    assertRefused(() -> commit(createNext(INITIAL, lowSegment, lowSegment)), "exactly one segment");
+    assertRefused(() -> commit(createNext(INITIAL, lowSegment, wideSegment)), "exactly one segment");
     assertRefused(
         () ->
             commit(
@@ -188,7 +188,7 @@ class ExternalCheckpointTest {
             commit(
                 createNext(
                     INITIAL, lowSegment, highSegment.toBuilder().setSegmentNumber(2).build())),
-        "expected cut 1 to 1");
+        "expected segment 1 to 1");
     assertRows(0, 3);
 
     commit(createNext(INITIAL, lowSegment, highSegment));
@@ -199,7 +199,7 @@ class ExternalCheckpointTest {
   void segmentsAreStagedInOrderAndWithinTheirVnodes() {
     Request.Builder first = low.createStageRequest(1);
     Request.Builder second = low.createStageRequest(1);
-    assertRefused(() -> coordinator.call(second), "does not follow cut 0");
+    assertRefused(() -> coordinator.call(second), "does not follow segment 0");
     first.getStageCutBuilder().getSegmentBuilder().getCountsBuilder().setVnodes(0, 5);
     assertRefused(() -> coordinator.call(first), "belongs to another actor");
     assertRows(0, 0);
@@ -383,7 +383,7 @@ class ExternalCheckpointTest {
   }
 
   private void commit(ExternalCheckpoint checkpoint) {
-    coordinator.call(Request.newBuilder().setCommitCuts(checkpoint));
+    coordinator.call(Request.newBuilder().setCommitSegments(checkpoint));
   }
 
   private void verifyRestore(ExternalCheckpoint checkpoint) {

@@ -18,11 +18,11 @@ class ExternalLossTest extends ExternalRunFixture {
     ScriptedAttempt writer = openWriter(runId);
     ExternalCheckpoint stored = createNext(fetchStart(runId), writer.stageCut(1));
     prepareCheckpoint(stored);
-    StagedCutMessage laterCut = writer.stageCut(2);
+    StagedCutMessage laterSegment = writer.stageCut(2);
 
     acceptLoss();
 
-    assertRefused(() -> prepareCheckpoint(createNext(stored, laterCut)), "lost checkpoints");
+    assertRefused(() -> prepareCheckpoint(createNext(stored, laterSegment)), "lost checkpoints");
     assertRefused(() -> writer.stageCut(1), "open a new writer");
     verifyRestore(markStored(stored, runId));
     prepareCheckpoint(markStored(stored, runId));
@@ -36,11 +36,11 @@ class ExternalLossTest extends ExternalRunFixture {
     ScriptedAttempt writer = openWriter(0);
     ExternalCheckpoint committed = createNext(fetchStart(0), writer.stageCut(1));
     commitCheckpoint(committed);
-    StagedCutMessage lostCut = writer.getLastSegment().toBuilder().setSegmentNumber(2).build();
+    StagedCutMessage lostSegment = writer.getLastSegment().toBuilder().setSegmentNumber(2).build();
 
     acceptLoss();
 
-    assertRefused(() -> prepareCheckpoint(createNext(committed, lostCut)), "lost checkpoints");
+    assertRefused(() -> prepareCheckpoint(createNext(committed, lostSegment)), "lost checkpoints");
   }
 
   @Test

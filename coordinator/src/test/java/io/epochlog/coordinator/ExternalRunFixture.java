@@ -96,7 +96,7 @@ abstract class ExternalRunFixture {
   }
 
   void commitCheckpoint(ExternalCheckpoint checkpoint) {
-    coordinator.call(Request.newBuilder().setCommitCuts(checkpoint));
+    coordinator.call(Request.newBuilder().setCommitSegments(checkpoint));
   }
 
   void verifyRestore(ExternalCheckpoint checkpoint) {

@@ -301,7 +301,7 @@ class MetadataLossTest {
 
   /**
    * Returns the evidence of a loss after several terms without blob nodes. The command stands for a
-   * staged cut, whose checkpoint an application may have stored.
+   * staged segment, whose checkpoint an application may have stored.
    */
   private static String overtakeLogIndex(FeatureLevel level, boolean isLost) throws IOException {
     ScriptedCoordinator current = new ScriptedCoordinator(level, sink -> sink);
@@ -470,7 +470,7 @@ class MetadataLossTest {
           coordinator.sendReport(coordinator.awaitBarrier("worker-0"));
           coordinator.sendReport(coordinator.awaitBarrier("worker-1"));
           assertThat(coordinator.getState().getJob("job").getCommittedEpoch().value()).isOne();
-          assertThatThrownBy(() -> sendEmptyRequest(Request.BodyCase.COMMIT_CUTS))
+          assertThatThrownBy(() -> sendEmptyRequest(Request.BodyCase.COMMIT_SEGMENTS))
               .hasMessageContaining("has heard from no blob node");
         });
     coordinator.runFor(Duration.ofMillis(300));
@@ -484,7 +484,7 @@ class MetadataLossTest {
         "OPEN_WRITER",
         "STAGE_CUT",
         "PREPARE_CHECKPOINT",
-        "COMMIT_CUTS",
+        "COMMIT_SEGMENTS",
         "OPEN_READER",
         "REPORT_READER",
         "POLL_LOG",

@@ -42,7 +42,7 @@ class OrphanBlobTest {
     ScriptedCoordinator coordinator = new ScriptedCoordinator(JobSpec.Builder::clearSource);
     ScriptedAttempt writer = new ScriptedAttempt(coordinator, "engine", 0, 8);
 
-    assertDrainCompletes(coordinator, writer.blob, () -> stageEmptyCut(coordinator, writer));
+    assertDrainCompletes(coordinator, writer.blob, () -> stageEmptySegment(coordinator, writer));
   }
 
   @Test
@@ -52,7 +52,7 @@ class OrphanBlobTest {
     writer.stageCut(1);
     startDrain(coordinator, writer.blob);
 
-    repeatAction(35, () -> stageEmptyCut(coordinator, writer));
+    repeatAction(35, () -> stageEmptySegment(coordinator, writer));
 
     assertThat(writer.findBlob().getClosed()).isFalse();
   }
@@ -105,7 +105,7 @@ class OrphanBlobTest {
     return nodeId;
   }
 
-  private static void stageEmptyCut(ScriptedCoordinator coordinator, ScriptedAttempt writer) {
+  private static void stageEmptySegment(ScriptedCoordinator coordinator, ScriptedAttempt writer) {
     long startNanos = coordinator.getLoop().getNanoTime();
     writer.pollCredit(/* backpressured= */ false);
     writer.stageCut(0);

@@ -76,8 +76,8 @@ final class FakeEndpoint implements Endpoint {
         ? 0
         : Longs.max(
             server.node.getFrozenNanos(),
-            network.getCutNanos(node.getName(), server.node.getName()),
-            network.getCutNanos(server.node.getName(), node.getName()));
+            network.getSegmentEndNanos(node.getName(), server.node.getName()),
+            network.getSegmentEndNanos(server.node.getName(), node.getName()));
   }
 
   @Override

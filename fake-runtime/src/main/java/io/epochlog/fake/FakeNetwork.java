@@ -128,7 +128,7 @@ public final class FakeNetwork {
   }
 
   /** Returns how long a route has been cut, or 0 if it is not cut. */
-  long getCutNanos(String sender, String receiver) {
+  long getSegmentEndNanos(String sender, String receiver) {
     return isCut(sender, receiver)
         ? cluster.getNanoTime() - segmentStartNanos.getOrDefault(new Route(sender, receiver), 0L)
         : 0;

@@ -53,8 +53,8 @@ final class CoverageObserver implements Observer {
     observeSinkTasks(command.getStartGeneration());
     BlobRecord moved =
         world.getMetadata().getBlobs().findBlob(command.getReplaceReplica().getBlobId());
-    recordIf(moved != null && moved.getStagedCutCount() > 0, Coverage.STAGED_BLOB_MOVED);
-    ExternalCheckpoint checkpoint = command.getCommitCuts().getCheckpoint();
+    recordIf(moved != null && moved.getStagedSegmentCount() > 0, Coverage.STAGED_BLOB_MOVED);
+    ExternalCheckpoint checkpoint = command.getCommitSegments().getCheckpoint();
     LogState log = world.getMetadata().findLog(checkpoint.getLogId());
     recordIf(
         log != null

@@ -296,7 +296,7 @@ final class EngineRun implements StagingWriter.Listener {
         || IntStream.range(0, parallelism)
             .anyMatch(
                 i ->
-                    subtasks.get(i).writer().getLastStagedCut()
+                    subtasks.get(i).writer().getLastStagedSegment()
                         < open.cuts().get(i).getSegmentNumber())) {
       return;
     }
@@ -330,7 +330,7 @@ final class EngineRun implements StagingWriter.Listener {
       committing = true;
       callCoordinator(
           Request.newBuilder()
-              .setCommitCuts(
+              .setCommitSegments(
                   createMessage(
                       host.store.getCheckpoint(committedEpoch + 1), /* isStored= */ true)),
           _ -> {

@@ -14,7 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * One epoch of a log: its predecessor, and a staged cut for every vnode. An application stores it
+ * One epoch of a log: its predecessor, and a staged segment for every vnode. An application stores it
  * atomically with its own state, and commits it afterwards. Immutable.
  */
 public final class Checkpoint {
@@ -71,9 +71,9 @@ public final class Checkpoint {
    * Creates the checkpoint that follows this one. Applications use {@link
    * LogClient#createCheckpoint}, which also keeps others from discarding it.
    *
-   * @param cuts the latest cut of each writer, in any order
+   * @param cuts the latest segment of each writer, in any order
    * @param vnodeCount the vnode count of the log
-   * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
+   * @throws IllegalArgumentException unless each vnode belongs to exactly one segment
    */
   public Checkpoint createNext(Collection<StagedCut> cuts, int vnodeCount) {
     List<StagedCut> sorted =
@@ -91,7 +91,7 @@ public final class Checkpoint {
     for (StagedCut cut : sorted) {
       checkArgument(
           cut.getVnodes().start() == nextVnode,
-          "expected a cut that starts at vnode %s, but got %s",
+          "expected a segment that starts at vnode %s, but got %s",
           nextVnode,
           cut);
       nextVnode = cut.getVnodes().end();
@@ -100,7 +100,7 @@ public final class Checkpoint {
           .putLong(cut.message.getSegmentNumber());
       next.addSegments(cut.message);
     }
-    checkArgument(nextVnode == vnodeCount, "the cuts cover %s of %s vnodes", nextVnode, vnodeCount);
+    checkArgument(nextVnode == vnodeCount, "the segments cover %s of %s vnodes", nextVnode, vnodeCount);
     next.getIdBuilder().setEpoch(getEpoch() + 1).setDigest(digest.hash().asLong());
     return new Checkpoint(next.build());
   }

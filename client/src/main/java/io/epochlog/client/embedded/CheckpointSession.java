@@ -86,7 +86,7 @@ public final class CheckpointSession {
   /**
    * Like {@link Checkpoint#createNext}, for this run.
    *
-   * @param endsRun whether the cuts are the whole output of a run without stored checkpoints. Only
+   * @param endsRun whether the segments are the whole output of a run without stored checkpoints. Only
    *     the first such checkpoint of a run is committed, and the commits of others do nothing.
    */
   public Checkpoint createNext(
@@ -167,7 +167,7 @@ public final class CheckpointSession {
   public void commitCheckpoint(Checkpoint checkpoint, boolean isStored) {
     coordinator.call(
         Request.newBuilder()
-            .setCommitCuts(createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
+            .setCommitSegments(createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
     committedEpoch = checkpoint.getEpoch();
   }
 

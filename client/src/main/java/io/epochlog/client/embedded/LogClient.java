@@ -204,7 +204,7 @@ public final class LogClient implements AutoCloseable {
   }
 
   /**
-   * Opens one of several writers. Earlier writers of these vnodes end when this one's cut is
+   * Opens one of several writers. Earlier writers of these vnodes end when this one's segment is
    * committed.
    */
   public LogWriter openWriter(VnodeRange vnodes) {
@@ -244,7 +244,7 @@ public final class LogClient implements AutoCloseable {
           opened,
           schema,
           options,
-          new CutCheck(
+          new SegmentCheck(
               vnodes,
               getVnodes(),
               !restoredRanges.isEmpty() && !restoredRanges.contains(vnodes),
@@ -260,8 +260,8 @@ public final class LogClient implements AutoCloseable {
    * Creates the checkpoint that follows {@code previous}, and keeps other applications from
    * discarding it.
    *
-   * @param cuts the latest cut of each writer, in any order
-   * @throws IllegalArgumentException unless each vnode belongs to exactly one cut
+   * @param cuts the latest segment of each writer, in any order
+   * @throws IllegalArgumentException unless each vnode belongs to exactly one segment
    */
   public Checkpoint createCheckpoint(Checkpoint previous, Collection<StagedCut> cuts) {
     boolean hasHashedVnodes = cuts.stream().allMatch(cut -> cut.message.getHasHashedVnodes());

@@ -67,7 +67,7 @@ public final class LogWriter implements AutoCloseable {
   private final StagingWriter writer;
   private final VnodeRange vnodes;
   private final WriterOptions options;
-  private final CutCheck cutCheck;
+  private final SegmentCheck segmentCheck;
   private long lastOpenUpdateSegment;
   private final RowBatch group;
   private final ExecutorService encoderThread;
@@ -94,10 +94,10 @@ public final class LogWriter implements AutoCloseable {
       OpenWriterResponse opened,
       Schema schema,
       WriterOptions options,
-      CutCheck cutCheck,
+      SegmentCheck segmentCheck,
       @Nullable BlockKey key) {
     this.options = options;
-    this.cutCheck = cutCheck;
+    this.segmentCheck = segmentCheck;
     this.endpoint = endpoint;
     this.coordinator = coordinator;
     vnodes = VnodeRanges.fromMessage(request.getVnodes());
@@ -143,7 +143,7 @@ public final class LogWriter implements AutoCloseable {
    */
   public void writeRow(Operation operation, Consumer<RowBuilder> columns)
       throws InterruptedException {
-    cutCheck.checkRangeIsUnchanged();
+    segmentCheck.checkRangeIsUnchanged();
     RowBuilder row = beginRow();
     columns.accept(row);
     row.endRow(operation, vnodes);
@@ -197,19 +197,19 @@ public final class LogWriter implements AutoCloseable {
    *     the writer then keeps its rows and remains usable.
    */
   public StagedCut stageCut() throws InterruptedException {
-    PendingCut pending = beginStaging();
-    waitUntil(() -> writer.getLastStagedCut() >= pending.cut().message.getSegmentNumber());
+    PendingSegment pending = beginStaging();
+    waitUntil(() -> writer.getLastStagedSegment() >= pending.cut().message.getSegmentNumber());
     return pending.cut();
   }
 
   /** Like {@link #stageCut}, but does not wait for the staging, so that writing goes on. */
-  public PendingCut beginStaging() {
+  public PendingSegment beginStaging() {
     flushGroup();
-    // The cut must follow the last rows, so another thread would only add a hand-off.
+    // The segment must follow the last rows, so another thread would only add a hand-off.
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
     boolean endsWithinUpdate =
-        options.callerChecksRows() ? cutCheck.endUncheckedCut() : cutCheck.checkCut();
+        options.callerChecksRows() ? segmentCheck.endUncheckedSegment() : segmentCheck.checkSegment();
     long segmentNumber = writer.endSegment();
     if (endsWithinUpdate) {
       lastOpenUpdateSegment = segmentNumber;
@@ -218,19 +218,19 @@ public final class LogWriter implements AutoCloseable {
     CompletableFuture<Long> staging = new CompletableFuture<>();
     stagingsByCut.put(segmentNumber, staging);
     completeStagings();
-    return new PendingCut(
+    return new PendingSegment(
         new StagedCut(
             StagedCutMessage.newBuilder()
                 .setWriter(writer.getWriterId())
                 .setVnodes(VnodeRanges.toMessage(vnodes))
                 .setSegmentNumber(segmentNumber)
                 .setLastOpenUpdateSegment(lastOpenUpdateSegment)
-                .setHasHashedVnodes(!options.callerChecksRows() && cutCheck.hasHashedVnodes())
+                .setHasHashedVnodes(!options.callerChecksRows() && segmentCheck.hasHashedVnodes())
                 .build()),
         staging);
   }
 
-  /** Drops the rows after the last cut. Staged cuts can still be committed, at any later time. */
+  /** Drops the rows after the last segment. Staged segments can still be committed, at any later time. */
   @Override
   public void close() {
     if (closed) {
@@ -270,7 +270,7 @@ public final class LogWriter implements AutoCloseable {
     return group.beginRow();
   }
 
-  /** Capacity admits a whole batch, so that a cut never has to wait for it. */
+  /** Capacity admits a whole batch, so that a segment never has to wait for it. */
   private void waitForAdmission() throws InterruptedException {
     if ((group.isEmpty() && rows.isEmpty()) || failure != null) {
       waitUntil(writer::hasCapacity);
@@ -316,9 +316,9 @@ public final class LogWriter implements AutoCloseable {
   private void observeBatch(RowBatch batch, boolean mayHaveCallerVnodes) {
     try {
       if (options.callerChecksRows()) {
-        cutCheck.addUpdates(batch);
+        segmentCheck.addUpdates(batch);
       } else {
-        cutCheck.addRows(batch, mayHaveCallerVnodes);
+        segmentCheck.addRows(batch, mayHaveCallerVnodes);
       }
       options.batchObserver().accept(batch);
     } catch (RuntimeException cause) {
@@ -326,7 +326,7 @@ public final class LogWriter implements AutoCloseable {
     }
   }
 
-  /** The batch holds rows that were accepted, so no later cut may succeed without them. */
+  /** The batch holds rows that were accepted, so no later segment may succeed without them. */
   private @Nullable Void recordEncodingFailure(Throwable cause) {
     recordFailure(RpcException.convertFailure(cause));
     return null;
@@ -338,12 +338,12 @@ public final class LogWriter implements AutoCloseable {
     events.release();
   }
 
-  /** Runs on any thread, after a change of the last staged cut, the failure or the map. */
+  /** Runs on any thread, after a change of the last staged segment, the failure or the map. */
   private void completeStagings() {
     stagingsByCut.forEach(
         (segmentNumber, staging) -> {
           RpcException cause = failure;
-          if (writer.getLastStagedCut() >= segmentNumber) {
+          if (writer.getLastStagedSegment() >= segmentNumber) {
             staging.complete(segmentNumber);
           } else if (cause != null) {
             staging.completeExceptionally(cause);

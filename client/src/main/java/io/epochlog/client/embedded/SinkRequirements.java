@@ -54,7 +54,7 @@ public final class SinkRequirements {
 
   /**
    * Like {@link #requiresPairedUpdates}, but waits for the leader to confirm a negative answer. Use
-   * it before a cut that ends within an update.
+   * it before a segment that ends within an update.
    */
   public boolean fetchRequiresPairedUpdates() {
     if (requiresPairedUpdates()) {

@@ -8,8 +8,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 
 /**
- * Names all rows that one writer had written when it staged a cut. Those rows are durable, and no
- * sink sees them until a {@link Checkpoint} with this cut, or a later one of the writer, is
+ * Names all rows that one writer had written when it staged a segment. Those rows are durable, and no
+ * sink sees them until a {@link Checkpoint} with this segment, or a later one of the writer, is
  * committed.
  */
 public final class StagedCut {
@@ -17,7 +17,7 @@ public final class StagedCut {
 
   final StagedCutMessage message;
 
-  /** Wraps the protocol message. Applications get their cuts from {@link LogWriter#stageCut}. */
+  /** Wraps the protocol message. Applications get their segments from {@link LogWriter#stageCut}. */
   public StagedCut(StagedCutMessage message) {
     this.message = message;
   }
@@ -28,13 +28,13 @@ public final class StagedCut {
     int version = input.read();
     if (version != FORMAT_VERSION) {
       throw new IOException(
-          "the staged cut has format version %d; expected %d. Upgrade all processes of the application together"
+          "the staged segment has format version %d; expected %d. Upgrade all processes of the application together"
               .formatted(version, FORMAT_VERSION));
     }
     return new StagedCut(StagedCutMessage.parseFrom(input));
   }
 
-  /** Serializes this cut, for the process that assembles the checkpoint. */
+  /** Serializes this segment, for the process that assembles the checkpoint. */
   public byte[] toBytes() {
     return Bytes.concat(new byte[] {FORMAT_VERSION}, message.toByteArray());
   }
@@ -46,7 +46,7 @@ public final class StagedCut {
 
   @Override
   public String toString() {
-    return "cut %d of attempt %d for vnodes %s"
+    return "segment %d of attempt %d for vnodes %s"
         .formatted(message.getSegmentNumber(), message.getWriter().getGeneration(), getVnodes());
   }
 }

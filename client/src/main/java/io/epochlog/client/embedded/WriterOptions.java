@@ -8,9 +8,9 @@ import java.util.function.Consumer;
  *
  * @param owner names the application. A writer is refused with {@code ALREADY_EXISTS} while one of
  *     another owner is open.
- * @param callerChecksRows whether the caller guarantees that no cut separates the halves of an
+ * @param callerChecksRows whether the caller guarantees that no segment separates the halves of an
  *     update and that each key has one vnode, so that the writer does not check its rows
- * @param batchObserver reads each batch before it is encoded, and so before its cut ends. Calls
+ * @param batchObserver reads each batch before it is encoded, and so before its segment ends. Calls
  *     come from several threads, one after another.
  */
 public record WriterOptions(

@@ -43,7 +43,7 @@ final class PlannedBlock {
     return vnodes.start() < plan.vnodes.start() || vnodes.end() > plan.vnodes.end();
   }
 
-  /** May be true although only other cuts of the epoch have such rows. */
+  /** May be true although only other segments of the epoch have such rows. */
   boolean hasPendingRows(VnodeRange slice) {
     return vnodes.overlaps(slice)
         && plan.counts.hasPendingRows(

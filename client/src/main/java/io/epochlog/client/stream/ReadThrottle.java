@@ -55,7 +55,7 @@ public final class ReadThrottle {
   /** {@code sender} sends the read, and returns a future that completes when it ends. */
   private record WaitingRead(LongSupplier byteCounter, Supplier<CompletableFuture<?>> sender) {}
 
-  /** Keeps pauses to half of the time, so that frequent or stalled cuts cannot stop a catch-up. */
+  /** Keeps pauses to half of the time, so that frequent or stalled segments cannot stop a catch-up. */
   private final class PauseLimit {
     private long allowanceNanos = MAX_PAUSE_NANOS;
     private long updatedNanos = loop.getNanoTime();
@@ -117,7 +117,7 @@ public final class ReadThrottle {
     long nanos =
         memory.getSinkTaskCount() < processorCount
             ? Long.MAX_VALUE
-            : segments.getNanosUntilCut(loop.getNanoTime(), SEGMENT_ENCODING_NANOS);
+            : segments.getNanosUntilSegmentEnd(loop.getNanoTime(), SEGMENT_ENCODING_NANOS);
     if (decodePause.updatePause(nanos == 0)) {
       waitingDecoders.add(onResume);
       scheduleCheck();
@@ -152,7 +152,7 @@ public final class ReadThrottle {
     boolean overlapsSegment =
         !readsByStream.isEmpty()
             && estimateLatencyNanos(readsByStream.values().iterator().next().element())
-                >= segments.getNanosUntilCut(loop.getNanoTime(), Long.MAX_VALUE);
+                >= segments.getNanosUntilSegmentEnd(loop.getNanoTime(), Long.MAX_VALUE);
     boolean paused = readPause.updatePause(overlapsSegment);
     if (paused) {
       scheduleCheck();

@@ -40,7 +40,7 @@ final class RowDecoder {
   private final long[] nextSequences;
 
   /**
-   * For each vnode, the segment of its last decoded rows, and the sequence at which that cut
+   * For each vnode, the segment of its last decoded rows, and the sequence at which that segment
    * starts.
    */
   private final @Nullable BlockTag[] segmentTags;

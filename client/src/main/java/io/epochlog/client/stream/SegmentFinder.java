@@ -61,7 +61,7 @@ final class SegmentFinder {
     }
   }
 
-  /** Every remaining cut up to {@code throughEpoch}, and some of the next epoch, in log order. */
+  /** Every remaining segment up to {@code throughEpoch}, and some of the next epoch, in log order. */
   record Window(List<EpochSegment> segments, long throughEpoch) {}
 
   /** A blob with indexes above {@code afterEpoch}, none of them below {@code firstEpoch}. */
@@ -256,7 +256,7 @@ final class SegmentFinder {
         || index.getSegmentNumber() != segment.location.getSegmentNumber()) {
       throw createIndexFailure(
           segment,
-          "it is cut %d of generation %d of log %s; expected cut %d of generation %d of log %s"
+          "it is segment %d of generation %d of log %s; expected segment %d of generation %d of log %s"
               .formatted(
                   index.getSegmentNumber(),
                   index.getGeneration(),

@@ -57,18 +57,18 @@ public final class SegmentSchedule {
 
   /**
    * Returns the time until a writer prepares its next segment, or 0 during the first {@code
-   * maxCutNanos} of one.
+   * maxSegmentEndNanos} of one.
    */
-  long getNanosUntilCut(long nowNanos, long maxCutNanos) {
+  long getNanosUntilSegmentEnd(long nowNanos, long maxSegmentEndNanos) {
     long nanos = Long.MAX_VALUE;
     for (Entry entry : entries) {
       OptionalLong next = entry.nextBarrierNanos;
       OptionalLong open = entry.openBarrierNanos;
-      if (open.isPresent() && nowNanos - open.getAsLong() < maxCutNanos) {
+      if (open.isPresent() && nowNanos - open.getAsLong() < maxSegmentEndNanos) {
         return 0;
       }
       if (next.isPresent()
-          && nowNanos - next.getAsLong() < Math.min(maxCutNanos, MAX_LATENESS_NANOS)) {
+          && nowNanos - next.getAsLong() < Math.min(maxSegmentEndNanos, MAX_LATENESS_NANOS)) {
         nanos = Math.min(nanos, Math.max(0, next.getAsLong() - FLUSH_LEAD_NANOS - nowNanos));
       }
     }

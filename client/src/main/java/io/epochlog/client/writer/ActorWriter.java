@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ActorWriter {
   /**
-   * A buffer that any one thread may fill while the actor goes on, even across cuts.
+   * A buffer that any one thread may fill while the actor goes on, even across segments.
    *
    * @param maxBytes filling stops at about this many value bytes, after at least one row
    */
@@ -28,7 +28,7 @@ public final class ActorWriter {
   private final VnodeRange vnodes;
   private final long flushBytes;
 
-  /** Relative to the current cut, and indexed by vnode - vnodes.start(). */
+  /** Relative to the current segment, and indexed by vnode - vnodes.start(). */
   private final long[] nextSequences;
 
   private BlockTag tag;
@@ -87,7 +87,7 @@ public final class ActorWriter {
   }
 
   /**
-   * Adds the rows of {@code pending} to the current cut, and takes over its buffer.
+   * Adds the rows of {@code pending} to the current segment, and takes over its buffer.
    *
    * @throws InvalidRowException if a row has a foreign vnode, a null key or too many bytes. After
    *     any exception no row has been added, and the append is still pending.
@@ -130,7 +130,7 @@ public final class ActorWriter {
   }
 
   /**
-   * Ends this actor's part of the current cut. Later rows belong to the next one. This needs no
+   * Ends this actor's part of the current segment. Later rows belong to the next one. This needs no
    * capacity.
    *
    * @param changedOffsets the source offsets after the segment's last row, where they have changed

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class StagingWriter implements AutoCloseable {
   /** Receives a writer's events, on its loop. */
   public interface Listener {
-    /** {@link #hasCapacity} or {@link #getLastStagedCut} may have changed. */
+    /** {@link #hasCapacity} or {@link #getLastStagedSegment} may have changed. */
     void handleProgress();
 
     /** The coordinator has refused this attempt, and the writer has closed itself. */
@@ -77,11 +77,11 @@ public final class StagingWriter implements AutoCloseable {
   /** The segments that are not yet durable, oldest first. */
   private final Queue<EndedSegment> endedSegments = new ConcurrentLinkedQueue<>();
 
-  private volatile long lastStagedCut;
+  private volatile long lastStagedSegment;
   private volatile boolean waitingForCapacity;
   private volatile String error = "";
   private volatile boolean segmentHasRows;
-  private long lastCutNanos;
+  private long lastSegmentEndNanos;
 
   /**
    * Starts the attempt that an {@code OpenWriterRequest} with the context's identity has opened.
@@ -113,7 +113,7 @@ public final class StagingWriter implements AutoCloseable {
             new SessionDriver());
     segments = session.getSegments();
     actor = segments.getActors().get(0);
-    lastCutNanos = segments.loop.getNanoTime();
+    lastSegmentEndNanos = segments.loop.getNanoTime();
   }
 
   /** See {@link SegmentWriter#setKey}. */
@@ -140,8 +140,8 @@ public final class StagingWriter implements AutoCloseable {
   }
 
   /** Returns the number of the last segment that the coordinator has replicated, or 0. */
-  public long getLastStagedCut() {
-    return lastStagedCut;
+  public long getLastStagedSegment() {
+    return lastStagedSegment;
   }
 
   /** Returns why the writer may be making no progress, or an empty string. */
@@ -169,7 +169,7 @@ public final class StagingWriter implements AutoCloseable {
         executor);
   }
 
-  /** Ends the current cut and returns its number. */
+  /** Ends the current segment and returns its number. */
   public long endSegment() {
     return endSegment(/* automatic= */ false);
   }
@@ -192,13 +192,13 @@ public final class StagingWriter implements AutoCloseable {
     session.close();
   }
 
-  private void cutIfDue() {
+  private void endSegmentIfDue() {
     boolean segmentMayFreeSpace = waitingForCapacity && !segments.hasCredit() && segmentHasRows;
     long maxAgeNanos =
         segmentMayFreeSpace ? BACKPRESSURED_SEGMENT_AGE_NANOS : MAX_SEGMENT_AGE_NANOS;
-    if (segments.loop.getNanoTime() - lastCutNanos > maxAgeNanos && actorLock.tryLock()) {
+    if (segments.loop.getNanoTime() - lastSegmentEndNanos > maxAgeNanos && actorLock.tryLock()) {
       try {
-        if (lastStagedCut == actor.getSegmentNumber() - 1) {
+        if (lastStagedSegment == actor.getSegmentNumber() - 1) {
           endSegment(/* automatic= */ true);
         }
       } finally {
@@ -207,14 +207,14 @@ public final class StagingWriter implements AutoCloseable {
     }
   }
 
-  private void stageOldestCut() {
+  private void stageOldestSegment() {
     session.callCoordinator(
         Request.newBuilder().setStageCut(durableSegments.element()).build(),
         response -> {
-          lastStagedCut = durableSegments.remove().getSegment().getSegmentNumber();
-          lastCutNanos = segments.loop.getNanoTime();
+          lastStagedSegment = durableSegments.remove().getSegment().getSegmentNumber();
+          lastSegmentEndNanos = segments.loop.getNanoTime();
           if (!durableSegments.isEmpty()) {
-            stageOldestCut();
+            stageOldestSegment();
           }
           listener.handleProgress();
         });
@@ -241,7 +241,7 @@ public final class StagingWriter implements AutoCloseable {
         error = response.getStagingLimitError();
         listener.handleStagingLimit(error);
       }
-      cutIfDue();
+      endSegmentIfDue();
     }
 
     @Override
@@ -252,7 +252,7 @@ public final class StagingWriter implements AutoCloseable {
       durableSegments.add(
           report.setUploadMicros(TimeUnit.NANOSECONDS.toMicros(uploadNanos)).build());
       if (durableSegments.size() == 1) {
-        stageOldestCut();
+        stageOldestSegment();
       }
     }
 

@@ -34,7 +34,7 @@ final class TargetBlob {
   long sentLength;
   int inFlightAppendCount;
 
-  /** The highest cut that has a durable frame here. */
+  /** The highest segment that has a durable frame here. */
   long lastSegmentNumber = Long.MIN_VALUE;
 
   /** The greatest length in a segment report, which keeps reported lengths from falling. */

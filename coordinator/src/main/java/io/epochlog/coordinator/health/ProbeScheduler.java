@@ -181,7 +181,7 @@ public final class ProbeScheduler {
     health.recordProbeOutcome(
         nodeId,
         severe ? ProbeOutcome.FAILED : ProbeOutcome.SLOW,
-        "encoding and uploading a cut took %d ms, and the limit is %d ms"
+        "encoding and uploading a segment took %d ms, and the limit is %d ms"
             .formatted(roundMicros / 1000, limitMicros / 1000));
     if (!peerIds.isEmpty() && health.getNanoTime() >= nextBaselineNanos) {
       nextBaselineNanos = health.getNanoTime() + BASELINE_EXPIRY_NANOS;

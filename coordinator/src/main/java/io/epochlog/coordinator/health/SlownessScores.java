@@ -79,7 +79,7 @@ final class SlownessScores {
     private double points;
     private double slowSeconds;
 
-    /** The mean over the slow checkpoints, because a late cut takes rows from the next one. */
+    /** The mean over the slow checkpoints, because a late segment takes rows from the next one. */
     private double relativeRate;
   }
 

@@ -90,7 +90,7 @@ final class ClusterController {
   void handleTick() {
     tickDeferred =
         !tickDeferred
-            && jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isCutInProgress());
+            && jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isSegmentEnding());
     if (tickDeferred) {
       advanceReadBudget();
     } else {

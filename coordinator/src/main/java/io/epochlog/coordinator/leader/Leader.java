@@ -131,7 +131,7 @@ public final class Leader {
           STAGE_CUT,
           CLOSE_WRITER,
           PREPARE_CHECKPOINT,
-          COMMIT_CUTS,
+          COMMIT_SEGMENTS,
           VERIFY_RESTORE ->
           handleExternalRequest(request);
       case ALLOCATE_BLOBS ->
@@ -302,8 +302,8 @@ public final class Leader {
               .closeWriter(request.getCloseWriter())
               .thenApply(response::setEmpty);
       default ->
-          getExternalWriters(request.getCommitCuts().getLogId())
-              .commitCuts(request.getCommitCuts())
+          getExternalWriters(request.getCommitSegments().getLogId())
+              .commitSegments(request.getCommitSegments())
               .thenApply(response::setEmpty);
     };
   }

@@ -37,7 +37,7 @@ record MetadataLossGate(BlobService blobs) {
       EnumSet.of(
           Request.BodyCase.STAGE_CUT,
           Request.BodyCase.PREPARE_CHECKPOINT,
-          Request.BodyCase.COMMIT_CUTS,
+          Request.BodyCase.COMMIT_SEGMENTS,
           Request.BodyCase.VERIFY_RESTORE,
           Request.BodyCase.OPEN_READER,
           Request.BodyCase.REPORT_READER);

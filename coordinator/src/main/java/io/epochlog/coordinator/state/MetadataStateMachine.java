@@ -220,9 +220,9 @@ public final class MetadataStateMachine {
       case PREPARE_CHECKPOINT ->
           getExternalLog(command.getPrepareCheckpoint().getLogId())
               .prepareCheckpoint(command.getPrepareCheckpoint());
-      case COMMIT_CUTS ->
-          getExternalLog(command.getCommitCuts().getCheckpoint().getLogId())
-              .commitCuts(command.getCommitCuts());
+      case COMMIT_SEGMENTS ->
+          getExternalLog(command.getCommitSegments().getCheckpoint().getLogId())
+              .commitSegments(command.getCommitSegments());
       case BODY_NOT_SET ->
           throw new IllegalStateException(
               "a log entry has a command of a later release; upgrade this coordinator");

@@ -66,7 +66,7 @@ public final class SegmentValidator {
   public void checkSegment() {
     SegmentReport segment = report.getSegment();
     if (segment.getSegmentNumber() != report.getPhase().getEpoch()) {
-      throw createRefusal("its cut number is " + segment.getSegmentNumber());
+      throw createRefusal("its segment number is " + segment.getSegmentNumber());
     }
     checkCounts(segment.getCounts());
     checkExtents(segment);

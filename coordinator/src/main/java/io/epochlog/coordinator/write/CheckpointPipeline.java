@@ -60,10 +60,10 @@ final class CheckpointPipeline {
     int writerCount = generation.getSessions().getWriterCount();
     long waitNanos = schedule.getNanosUntilAnnouncement(writerCount);
     if (waitNanos <= 0 || isUrgent.getAsBoolean()) {
-      long cutNanos = schedule.chooseCutNanos(writerCount);
-      schedule.recordBarrier(cutNanos);
-      timer.recordBarrier(cutNanos);
-      generation.openCheckpoint(cutNanos);
+      long segmentEndNanos = schedule.chooseSegmentEndNanos(writerCount);
+      schedule.recordBarrier(segmentEndNanos);
+      timer.recordBarrier(segmentEndNanos);
+      generation.openCheckpoint(segmentEndNanos);
       return true;
     }
     if (barrierTimer == null) {

@@ -136,7 +136,7 @@ public final class WriterController {
       case WriterState.Starting(WriterGeneration current) when group.needsRescale(current) ->
           startGeneration(PhaseKind.RESCALE);
       case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
-      case WriterState.Cutting(WriterGeneration current)
+      case WriterState.Collecting(WriterGeneration current)
           when current.areReportsComplete() && blobs.canSaveCheckpoints() ->
           commitCheckpoint(current);
       default -> {}
@@ -207,12 +207,12 @@ public final class WriterController {
     if (result instanceof ReportResult.Accepted) {
       if (!current.tryAdvancePosition(report)) {
         abortGeneration(
-            "the cut of %s does not start at the rows and offsets of the last checkpoint"
+            "the segment of %s does not start at the rows and offsets of the last checkpoint"
                 .formatted(report.getWorker().getNodeId()));
         advanceState();
         return new ReportResult.Rejected(RejectionReason.WRONG_POSITION);
       }
-      if (!(state instanceof WriterState.Cutting) || deadlineStarted) {
+      if (!(state instanceof WriterState.Collecting) || deadlineStarted) {
         failureDetector.recordReport(report);
       } else if (!current.isResuming()) {
         // After an adoption a tick does this, because the check reads the whole plan.
@@ -242,16 +242,16 @@ public final class WriterController {
   }
 
   private boolean isBarrierIssued() {
-    return state instanceof WriterState.Cutting || state instanceof WriterState.Committing;
+    return state instanceof WriterState.Collecting || state instanceof WriterState.Committing;
   }
 
   /** Returns whether the open checkpoint's barrier is about to be cut, or has just been cut. */
-  public boolean isCutInProgress() {
+  public boolean isSegmentEnding() {
     if (!isBarrierIssued()) {
       return false;
     }
     long elapsedNanos =
-        term.getLoop().getNanoTime() - requireNonNull(findGeneration()).getBarrierCutNanos();
+        term.getLoop().getNanoTime() - requireNonNull(findGeneration()).getSegmentEndNanos();
     long tickNanos = term.getOptions().tickInterval().toNanos();
     return elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
   }
@@ -264,7 +264,7 @@ public final class WriterController {
     return Math.max(
         0,
         isBarrierIssued()
-            ? requireNonNull(findGeneration()).getBarrierCutNanos() - term.getLoop().getNanoTime()
+            ? requireNonNull(findGeneration()).getSegmentEndNanos() - term.getLoop().getNanoTime()
             : checkpoints.getNanosUntilDue());
   }
 
@@ -289,16 +289,16 @@ public final class WriterController {
   }
 
   /**
-   * A checkpoint's deadline counts from its cut, and not from its announcement. After an adoption,
+   * A checkpoint's deadline counts from its segment, and not from its announcement. After an adoption,
    * it counts from the time at which the workers have found this leader.
    */
   private void startDeadline() {
     if (!deadlineStarted
-        && state instanceof WriterState.Cutting(WriterGeneration current)
+        && state instanceof WriterState.Collecting(WriterGeneration current)
         && (current.areReportsComplete() || !group.isWaitingForWorkers(current))) {
       deadlineStarted = true;
       failureDetector.recordBarrier(
-          current.isResuming() ? term.getLoop().getNanoTime() : current.getBarrierCutNanos());
+          current.isResuming() ? term.getLoop().getNanoTime() : current.getSegmentEndNanos());
       current.getOpenCheckpoint().getReports().forEach(failureDetector::recordReport);
     }
   }
@@ -409,8 +409,8 @@ public final class WriterController {
                 || group.needsRescale(current)
                 || needsEarlyBarrier(current))) {
       deadlineStarted = false;
-      changeState(new WriterState.Cutting(current));
-      polls.releaseGradually((current.getBarrierCutNanos() - term.getLoop().getNanoTime()) / 2);
+      changeState(new WriterState.Collecting(current));
+      polls.releaseGradually((current.getSegmentEndNanos() - term.getLoop().getNanoTime()) / 2);
     }
   }
 
@@ -419,7 +419,7 @@ public final class WriterController {
    * one.
    */
   private boolean needsEarlyBarrier(WriterGeneration current) {
-    return term.getLoop().getNanoTime() - current.getBarrierCutNanos()
+    return term.getLoop().getNanoTime() - current.getSegmentEndNanos()
             > EARLY_BARRIER_INTERVAL.toNanos()
         && (blobs.hasDegradedOpenBlob(log) || isPausePending());
   }
@@ -501,11 +501,11 @@ public final class WriterController {
     @Override
     public void completeResponse(WriterSession session, PollWriterResponse.Builder response) {
       WriterGeneration current = requireNonNull(findGeneration());
-      long cutDelayNanos = current.getBarrierCutNanos() - term.getLoop().getNanoTime();
+      long barrierDelayNanos = current.getSegmentEndNanos() - term.getLoop().getNanoTime();
       response
           .setBarrierEpoch(current.getBarrierEpoch())
           .setNeedsReport(current.needsReport(getWriter(session.getId())))
-          .setBarrierDelayUs(Math.max(0, Math.ceilDiv(cutDelayNanos, 1_000)))
+          .setBarrierDelayUs(Math.max(0, Math.ceilDiv(barrierDelayNanos, 1_000)))
           .setNextBarrierInMs(
               Math.max(0, TimeUnit.NANOSECONDS.toMillis(checkpoints.getNanosUntilDue())))
           .setRowsPerSecond(

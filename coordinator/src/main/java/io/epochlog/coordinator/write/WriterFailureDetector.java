@@ -42,11 +42,11 @@ final class WriterFailureDetector {
             term.getHealth(), log.getId().toString(), term.getOptions().phaseTimeout());
   }
 
-  /** Records that a checkpoint has opened, whose writers cut at {@code cutNanos}. */
-  void recordBarrier(long cutNanos) {
+  /** Records that a checkpoint has opened, whose writers cut at {@code segmentEndNanos}. */
+  void recordBarrier(long segmentEndNanos) {
     followGeneration();
-    monitor.openCheckpoint(cutNanos - phaseStartNanos);
-    phaseStartNanos = cutNanos;
+    monitor.openCheckpoint(segmentEndNanos - phaseStartNanos);
+    phaseStartNanos = segmentEndNanos;
   }
 
   /** Records a report that the open phase has accepted. */

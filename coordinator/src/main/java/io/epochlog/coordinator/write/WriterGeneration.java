@@ -30,7 +30,7 @@ final class WriterGeneration {
   private @Nullable PendingCheckpoint openCheckpoint;
   private @Nullable PhaseTracker lastCheckpoint;
   private long barrierEpoch;
-  private long barrierCutNanos;
+  private long segmentEndNanos;
   private boolean finalBarrierIssued;
   private long phaseStartActiveNanos;
 
@@ -56,7 +56,7 @@ final class WriterGeneration {
             .setEpoch(log.getNextEpoch().value())
             .build();
     sessions = new WriterSessions(term, log, startPhase, adopted);
-    barrierCutNanos = term.getLoop().getNanoTime();
+    segmentEndNanos = term.getLoop().getNanoTime();
     startTracker = log.getWriters().createTracker(startPhase);
     phaseStartActiveNanos = term.getActiveNanos();
   }
@@ -112,8 +112,8 @@ final class WriterGeneration {
   }
 
   /** Returns when the last barrier was or will be cut. */
-  long getBarrierCutNanos() {
-    return barrierCutNanos;
+  long getSegmentEndNanos() {
+    return segmentEndNanos;
   }
 
   /** Returns whether all splits have ended, and no barrier has been issued since. */
@@ -121,10 +121,10 @@ final class WriterGeneration {
     return !finalBarrierIssued && sessions.haveSplitsEnded();
   }
 
-  void openCheckpoint(long cutNanos) {
+  void openCheckpoint(long segmentEndNanos) {
     checkState(
         findOpenPhase() == null, "a barrier follows epoch %s while a phase is open", barrierEpoch);
-    barrierCutNanos = cutNanos;
+    segmentEndNanos = segmentEndNanos;
     finalBarrierIssued |= sessions.haveSplitsEnded();
     barrierEpoch = log.getNextEpoch().value();
     openCheckpoint =
@@ -153,7 +153,7 @@ final class WriterGeneration {
 
   /**
    * Advances the position of a writer whose segment was just accepted. A generation ends at the
-   * first accepted cut that does not commit, so that position is always the last checkpoint's.
+   * first accepted segment that does not commit, so that position is always the last checkpoint's.
    *
    * @return false if the segment starts elsewhere. The leader's warm-up names no start.
    */

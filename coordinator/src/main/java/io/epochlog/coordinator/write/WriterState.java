@@ -4,7 +4,7 @@ package io.epochlog.coordinator.write;
  * The states of a {@link WriterController}.
  *
  * <pre>
- * Idle -> Planned -> Starting -> Running -> Cutting -> Committing -> Running
+ * Idle -> Planned -> Starting -> Running -> Collecting -> Committing -> Running
  * Idle -> Running, if a new leader adopts the generation
  * </pre>
  *
@@ -30,7 +30,7 @@ sealed interface WriterState {
   record Running(WriterGeneration generation) implements Active {}
 
   /** A barrier has been issued, and its checkpoint has not been submitted. */
-  record Cutting(WriterGeneration generation) implements Active {}
+  record Collecting(WriterGeneration generation) implements Active {}
 
   /** The command that commits a checkpoint is in flight. */
   record Committing(WriterGeneration generation) implements Active {}
@@ -51,10 +51,10 @@ sealed interface WriterState {
           (equals(generation.isAdopted() ? new Idle() : new Starting(generation))
                   || equals(new Committing(generation)))
               && generation.findOpenPhase() == null;
-      case Cutting(WriterGeneration generation) ->
+      case Collecting(WriterGeneration generation) ->
           equals(new Running(generation)) && generation.findOpenPhase() != null;
       case Committing(WriterGeneration generation) ->
-          equals(new Cutting(generation)) && generation.areReportsComplete();
+          equals(new Collecting(generation)) && generation.areReportsComplete();
     };
   }
 }

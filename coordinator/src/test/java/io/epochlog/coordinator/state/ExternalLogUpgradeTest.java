@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.proto.ChainsRecord;
 import io.epochlog.coordinator.proto.Command;
-import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.proto.CommitSegments;
 import io.epochlog.coordinator.proto.OpenWriter;
 import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.core.feature.FeatureLevel;
@@ -199,7 +199,7 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
 
   private void commitCheckpoint(ExternalCheckpoint checkpoint) {
     applyCommand(
-        Command.newBuilder().setCommitCuts(CommitCuts.newBuilder().setCheckpoint(checkpoint)));
+        Command.newBuilder().setCommitSegments(CommitSegments.newBuilder().setCheckpoint(checkpoint)));
   }
 
   private LogState getExternalLog() {

@@ -44,7 +44,7 @@ public enum Role {
           STAGE_CUT,
           CLOSE_WRITER,
           PREPARE_CHECKPOINT,
-          COMMIT_CUTS,
+          COMMIT_SEGMENTS,
           VERIFY_RESTORE ->
           this == WRITER;
       case RAFT -> this == COORDINATOR;

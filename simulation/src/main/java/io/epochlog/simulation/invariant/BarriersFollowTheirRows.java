@@ -50,8 +50,8 @@ public final class BarriersFollowTheirRows extends Invariant {
     if (command.getUpdateJob().hasAddedColumn()) {
       changedJobNames.add(command.getUpdateJob().getJobName());
     }
-    if (command.hasCommitCuts()) {
-      ExternalCheckpoint checkpoint = command.getCommitCuts().getCheckpoint();
+    if (command.hasCommitSegments()) {
+      ExternalCheckpoint checkpoint = command.getCommitSegments().getCheckpoint();
       lastEpochsByLogId.merge(checkpoint.getLogId(), checkpoint.getId().getEpoch(), Math::max);
     }
     if (command.hasCommitCheckpoint()) {

@@ -31,8 +31,8 @@ public final class CommitsMatchEngineCheckpoints extends Invariant {
           "another run can replace the stored checkpoint after epoch %d",
           job.getLog().getCommittedEpoch().value());
     }
-    if (command.hasCommitCuts()) {
-      SimulatedJob job = world.getJob(command.getCommitCuts().getCheckpoint().getLogId());
+    if (command.hasCommitSegments()) {
+      SimulatedJob job = world.getJob(command.getCommitSegments().getCheckpoint().getLogId());
       long epoch = job.getLog().getCommittedEpoch().value();
       for (int vnode = 0; vnode < job.getVnodeCount(); vnode++) {
         long expected = job.getSavedRows().countRowsThrough(vnode, epoch);

@@ -40,27 +40,27 @@ class DegradedCoordinatorIT {
   @Test
   void replacesLeaderThatHearsNoWorker() {
     String leader = cluster.getLeader().getId().value();
-    long cutMillis = System.currentTimeMillis();
+    long segmentEndMillis = System.currentTimeMillis();
     try (FaultProxy.Removal _ =
         cluster
             .getProxy()
             .blockTraffic(
                 route -> route.from().startsWith("worker") && route.to().equals(leader))) {
       waitForMove(leader, "workers");
-      job.assertCheckpointsWithinBound("while the leader hears no worker", cutMillis);
+      job.assertCheckpointsWithinBound("while the leader hears no worker", segmentEndMillis);
     }
   }
 
   @Test
   void replacesLeaderWhoseRepliesReachNoBlobNode() {
     String leader = cluster.getLeader().getId().value();
-    long cutMillis = System.currentTimeMillis();
+    long segmentEndMillis = System.currentTimeMillis();
     try (FaultProxy.Removal _ =
         cluster
             .getProxy()
             .blockTraffic(route -> route.from().equals(leader) && route.to().startsWith("blob"))) {
       waitForMove(leader, "blob nodes");
-      job.assertCheckpointsWithinBound("while the leader reaches no blob node", cutMillis);
+      job.assertCheckpointsWithinBound("while the leader reaches no blob node", segmentEndMillis);
     }
   }
 

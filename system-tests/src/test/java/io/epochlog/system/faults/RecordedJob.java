@@ -65,7 +65,7 @@ final class RecordedJob implements AutoCloseable {
     this.admin = AdminClient.create(cluster, JobControl.PROGRESS_TIMEOUT);
     this.control = new JobControl(admin, NAME);
     this.recorderAdmin = AdminClient.create(cluster, Duration.ofSeconds(2));
-    // The block of an external writer names its cut, which is not its epoch.
+    // The block of an external writer names its segment, which is not its epoch.
     List<Path> watchedDirectories =
         workload.getSource() == SourceKind.EXTERNAL ? List.of() : blobDirectories;
     this.blobWatcher = new BlobWatcher(watchedDirectories);

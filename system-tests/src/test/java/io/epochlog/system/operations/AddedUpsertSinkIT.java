@@ -101,8 +101,8 @@ class AddedUpsertSinkIT {
       UnaryOperator<StagedCutMessage.Builder> asRelease =
           StagedCutMessage.Builder::clearLastOpenUpdateSegment;
       Checkpoint last = log.getInitialCheckpoint();
-      last = commitCut(last, stageRow(writer, Operation.UPDATE_AFTER, 2), asRelease);
-      last = commitCut(last, stageRow(writer, Operation.UPDATE_BEFORE, 2), asRelease);
+      last = commitSegment(last, stageRow(writer, Operation.UPDATE_AFTER, 2), asRelease);
+      last = commitSegment(last, stageRow(writer, Operation.UPDATE_BEFORE, 2), asRelease);
 
       assertThat(addSink("retained")).isEmpty();
       cluster.waitForJob(
@@ -117,7 +117,7 @@ class AddedUpsertSinkIT {
 
       cluster.runCommand("sink", "remove", JOB_NAME, "latest", "--discard-undelivered");
       assertThat(addSink("latest")).isEmpty();
-      commitCut(last, stageRow(writer, Operation.UPDATE_AFTER, 3), asRelease);
+      commitSegment(last, stageRow(writer, Operation.UPDATE_AFTER, 3), asRelease);
     }
 
     assertThat(readTable()).isEqualTo("(1,3,kept)");
@@ -128,7 +128,7 @@ class AddedUpsertSinkIT {
     try (LogWriter writer = log.openWriter()) {
       List<StagedCut> cuts = stageRow(writer, Operation.UPDATE_BEFORE, 1);
       assertThat(addSink("latest")).isEmpty();
-      commitCut(
+      commitSegment(
           log.getInitialCheckpoint(), cuts, StagedCutMessage.Builder::clearLastOpenUpdateSegment);
     }
     cluster.waitForJob(
@@ -143,7 +143,7 @@ class AddedUpsertSinkIT {
   @Test
   void appliesADeleteThatTheClientHasChecked() throws Exception {
     try (LogWriter writer = log.openWriter()) {
-      commitCut(
+      commitSegment(
           log.getInitialCheckpoint(),
           stageRow(writer, Operation.UPDATE_BEFORE, 1),
           cut -> cut.setLastOpenUpdateSegment(0));
@@ -153,7 +153,7 @@ class AddedUpsertSinkIT {
     assertThat(readTable()).isEqualTo("no row");
   }
 
-  private Checkpoint commitCut(
+  private Checkpoint commitSegment(
       Checkpoint previous, List<StagedCut> cuts, UnaryOperator<StagedCutMessage.Builder> change)
       throws Exception {
     byte[] bytes = cuts.getFirst().toBytes();

@@ -24,7 +24,7 @@ final class ScriptCutter implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
-  private final AtomicInteger cutCount = new AtomicInteger();
+  private final AtomicInteger segmentCount = new AtomicInteger();
   private final int serverPort;
 
   ScriptCutter(int serverPort) throws IOException {
@@ -36,8 +36,8 @@ final class ScriptCutter implements AutoCloseable {
     return "redis://127.0.0.1:" + listener.getLocalPort();
   }
 
-  int getCutCount() {
-    return cutCount.get();
+  int getSegmentCount() {
+    return segmentCount.get();
   }
 
   @Override
@@ -71,7 +71,7 @@ final class ScriptCutter implements AutoCloseable {
         ByteArrayOutputStream command = new ByteArrayOutputStream();
         if (readCommand(input, command) && ++scriptCount == 2) {
           client.close();
-          if (cutCount.incrementAndGet() % 2 == 0) {
+          if (segmentCount.incrementAndGet() % 2 == 0) {
             command.writeTo(server.getOutputStream());
           }
           return;

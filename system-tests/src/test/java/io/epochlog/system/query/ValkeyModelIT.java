@@ -192,7 +192,7 @@ class ValkeyModelIT {
       }
     }
     waitForSinks(Event.CUT_COMMITS);
-    assertThat(cutters).allMatch(cutter -> cutter.getCutCount() > 2);
+    assertThat(cutters).allMatch(cutter -> cutter.getSegmentCount() > 2);
   }
 
   private void restartNode(String nodeId, Runnable writeRows) throws IOException {

@@ -40,7 +40,7 @@ final class ActorScheduler {
 
   /**
    * A barrier encodes this many buffered bytes on the loop, which is faster than waking a thread. A
-   * smaller cut is not flushed early, so its rows and its index share one append.
+   * smaller segment is not flushed early, so its rows and its index share one append.
    */
   private static final long SMALL_SEGMENT_BYTES = 64 << 10;
 
@@ -156,7 +156,7 @@ final class ActorScheduler {
         inlineBytes -= bufferedBytes;
         actor.actor.endSegments(epoch);
       } else {
-        actor.cutDue = true;
+        actor.segmentEndDue = true;
         queueIfUrgent(actor);
       }
     }
@@ -280,7 +280,7 @@ final class ActorScheduler {
     boolean poll;
     if (actor != null) {
       actor.urgent = false;
-      boolean awoken = !actor.cutDue && actor.pollState == PollState.SLEEPING;
+      boolean awoken = !actor.segmentEndDue && actor.pollState == PollState.SLEEPING;
       if (awoken) {
         sleepingActors.remove(actor);
         actor.pollState = PollState.DEFERRED;
@@ -295,7 +295,7 @@ final class ActorScheduler {
     }
     boolean flush = actor.flushDue;
     actor.running = true;
-    actor.cutDue = false;
+    actor.segmentEndDue = false;
     actor.flushDue = false;
     runningTurnCount++;
     Turn turn = new Turn(actor, barrierEpoch, poll ? startPoll(actor) : null, flush);
@@ -459,7 +459,7 @@ final class ActorScheduler {
   }
 
   private void queueIfUrgent(ScheduledActor actor) {
-    if ((actor.cutDue || actor.flushDue) && !actor.running && !actor.urgent) {
+    if ((actor.segmentEndDue || actor.flushDue) && !actor.running && !actor.urgent) {
       actor.urgent = true;
       urgentActors.add(actor);
     }

@@ -10,7 +10,7 @@ final class ScheduledActor {
     /** Not before the source has been created. */
     STARTING,
     READY,
-    /** Ready once its running cut or flush has ended. */
+    /** Ready once its running segment or flush has ended. */
     DEFERRED,
     POLLING,
     SLEEPING,
@@ -47,7 +47,7 @@ final class ScheduledActor {
   /** Whether a turn is using the actor. A detached poll is not. */
   boolean running;
 
-  boolean cutDue;
+  boolean segmentEndDue;
   boolean flushDue;
 
   /** Whether the actor is in the queue of those with a segment or a flush due. */

@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
-import io.epochlog.client.embedded.PendingCut;
+import io.epochlog.client.embedded.PendingSegment;
 import io.epochlog.client.embedded.StagingLimitPolicy;
 import io.epochlog.client.embedded.WriterOptions;
 import io.epochlog.core.row.RowBatch;
@@ -139,7 +139,7 @@ final class SubtaskWriter<T> implements CommittingSinkWriter<T, WriterCut> {
   @Override
   public Collection<WriterCut> prepareCommit() throws InterruptedException {
     LogWriter open = waitForWriter();
-    PendingCut pending = open.beginStaging();
+    PendingSegment pending = open.beginStaging();
     if (inputEnded) {
       pending.staging().thenRunAsync(open::close, lifecycleThread);
     }

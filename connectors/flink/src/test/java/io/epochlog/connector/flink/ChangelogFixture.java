@@ -83,7 +83,7 @@ abstract class ChangelogFixture {
     return cuts;
   }
 
-  static Checkpoint commitCuts(LogClient log, Checkpoint previous, LogWriter... writers)
+  static Checkpoint commitSegments(LogClient log, Checkpoint previous, LogWriter... writers)
       throws IOException, InterruptedException {
     Checkpoint checkpoint = log.createCheckpoint(previous, stageCuts(List.of(writers)));
     log.commitCheckpoint(checkpoint);

@@ -162,7 +162,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
       writeChanges(writer, 0, 1, 2);
       assertThatThrownBy(writer::stageCut).hasMessageContaining("write its UPDATE_AFTER");
       writeChanges(writer, 3, 4, 5);
-      commitCuts(log, log.getInitialCheckpoint(), writer);
+      commitSegments(log, log.getInitialCheckpoint(), writer);
     }
 
     assertTablesMatchModel();
@@ -177,12 +177,12 @@ class EmbeddedWriterIT extends ChangelogFixture {
         LogWriter second = log.openWriter(log.getVnodes().getPart(1, 2))) {
       writeChanges(first, 0, 1, 2);
       for (int attempt = 0; attempt < 2; attempt++) {
-        assertThatThrownBy(() -> commitCuts(log, log.getInitialCheckpoint(), first, second))
+        assertThatThrownBy(() -> commitSegments(log, log.getInitialCheckpoint(), first, second))
             .hasMessageContaining("write its UPDATE_AFTER");
       }
       writeChanges(first, 3, 4);
       writeChanges(second, 5);
-      commitCuts(log, log.getInitialCheckpoint(), first, second);
+      commitSegments(log, log.getInitialCheckpoint(), first, second);
     }
 
     assertTablesMatchModel();
@@ -196,7 +196,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
         LogWriter writer = log.openWriter()) {
       writer.writeRow(Operation.INSERT, 3, row -> row.setLong(0, 1));
       writer.writeRow(Operation.INSERT, 4, row -> row.setLong(0, 1));
-      commitCuts(log, log.getInitialCheckpoint(), writer);
+      commitSegments(log, log.getInitialCheckpoint(), writer);
     }
 
     assertSinksStop();
@@ -212,7 +212,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
         LogWriter second = other.openWriter(log.getVnodes().getPart(1, 2))) {
       writeChanges(first, 0);
       writeChanges(second, 0);
-      commitCuts(log, log.getInitialCheckpoint(), first, second);
+      commitSegments(log, log.getInitialCheckpoint(), first, second);
     }
 
     assertSinksStop();
@@ -228,7 +228,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
           LogWriter second = other.openWriter(log.getVnodes().getPart(1, 2))) {
         first.writeRow(Operation.INSERT, row -> row.setLong(0, 1));
         second.writeRow(Operation.INSERT, row -> row.setLong(0, 1));
-        assertThatThrownBy(() -> commitCuts(log, log.getInitialCheckpoint(), first, second))
+        assertThatThrownBy(() -> commitSegments(log, log.getInitialCheckpoint(), first, second))
             .hasMessageContaining("createVnodeMapper()");
       }
       try (LogWriter first = log.openWriter(log.getVnodes().getPart(0, 2));
@@ -240,7 +240,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
               Operation.INSERT,
               row -> row.setLong(0, id));
         }
-        commitCuts(log, log.getInitialCheckpoint(), first, second);
+        commitSegments(log, log.getInitialCheckpoint(), first, second);
       }
     }
 
@@ -266,7 +266,7 @@ class EmbeddedWriterIT extends ChangelogFixture {
       log.restoreCheckpoint(storedCheckpoint);
       try (LogWriter writer = log.openWriter()) {
         writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1));
-        commitCuts(log, storedCheckpoint, writer);
+        commitSegments(log, storedCheckpoint, writer);
       }
     }
 

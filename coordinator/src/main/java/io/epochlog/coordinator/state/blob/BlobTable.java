@@ -185,7 +185,7 @@ public final class BlobTable {
   @StateMachineOnly
   public static boolean isReclaimable(BlobRecord blob, Function<VnodeRange, Epoch> releasedEpochs) {
     return blob.getClosed()
-        && blob.getStagedCutCount() == 0
+        && blob.getStagedSegmentCount() == 0
         && blob.getLastEpoch()
             <= releasedEpochs.apply(VnodeRanges.fromMessage(blob.getVnodes())).value();
   }
@@ -219,7 +219,7 @@ public final class BlobTable {
     }
   }
 
-  /** Returns {@code previous} with the frames of one more cut. */
+  /** Returns {@code previous} with the frames of one more segment. */
   @StateMachineOnly
   public static BlobRecord growBlob(
       BlobRecord previous, BlobExtent extent, long segmentNumber, CheckpointRecord checkpoint) {
@@ -258,22 +258,22 @@ public final class BlobTable {
     openBlobs.replace(grown.getBlobId(), grown);
   }
 
-  /** Keeps the frames of a staged cut, until {@link #releaseExtent}. */
+  /** Keeps the frames of a staged segment, until {@link #releaseExtent}. */
   @StateMachineOnly
   public void stageExtent(BlobExtent extent) {
     BlobRecord blob = requireNonNull(blobs.get(extent.getBlobId()));
     putBlob(
         blob.toBuilder()
             .setCommittedLength(Math.max(blob.getCommittedLength(), extent.getLength()))
-            .setStagedCutCount(blob.getStagedCutCount() + 1)
+            .setStagedSegmentCount(blob.getStagedSegmentCount() + 1)
             .build());
   }
 
-  /** Records that a staged cut was committed or discarded. */
+  /** Records that a staged segment was committed or discarded. */
   @StateMachineOnly
   public void releaseExtent(BlobExtent extent) {
     BlobRecord blob = requireNonNull(blobs.get(extent.getBlobId()));
-    putBlob(blob.toBuilder().setStagedCutCount(blob.getStagedCutCount() - 1).build());
+    putBlob(blob.toBuilder().setStagedSegmentCount(blob.getStagedSegmentCount() - 1).build());
   }
 
   @StateMachineOnly

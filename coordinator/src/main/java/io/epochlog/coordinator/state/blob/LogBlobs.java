@@ -43,7 +43,7 @@ public final class LogBlobs {
     return blobs.size() - openBlobIds.size();
   }
 
-  /** Returns the sum of the blobs' committed lengths, which include staged cuts. */
+  /** Returns the sum of the blobs' committed lengths, which include staged segments. */
   public long getStoredBytes() {
     return storedBytes;
   }

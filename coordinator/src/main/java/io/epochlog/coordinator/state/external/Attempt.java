@@ -13,32 +13,32 @@ public final class Attempt {
   private final WriterId writer;
   private final VnodeRange vnodes;
 
-  /** All cuts, committed or not, indexed by vnode - vnodes.start(). */
+  /** All segments, committed or not, indexed by vnode - vnodes.start(). */
   private final VnodeCounters written;
 
-  private final StagedCuts stagedCuts;
+  private final StagedSegments stagedSegments;
   private final boolean preparesCheckpoints;
   private final String owner;
   private boolean closed;
-  private long lastStagedCut;
-  private long lastCommittedCut;
+  private long lastStagedSegment;
+  private long lastCommittedSegment;
   private long lastPreparedEpoch;
   private long firstDiscardedEpoch;
-  private long lastCutBeforeUpsertSink;
+  private long lastSegmentBeforeUpsertSink;
 
   Attempt(AttemptRecord stored) {
     writer = stored.getWriter();
     vnodes = VnodeRanges.fromMessage(stored.getVnodes());
     written = new VnodeCounters(stored.getNextSequencesList(), stored.getStoredBytesList());
     closed = stored.getClosed();
-    lastStagedCut = stored.getLastStagedCut();
-    lastCommittedCut = stored.getLastCommittedCut();
-    stagedCuts = new StagedCuts(vnodes.start(), stored.getStagedCutsList());
+    lastStagedSegment = stored.getLastStagedSegment();
+    lastCommittedSegment = stored.getLastCommittedSegment();
+    stagedSegments = new StagedSegments(vnodes.start(), stored.getStagedSegmentsList());
     preparesCheckpoints = stored.getPreparesCheckpoints();
     owner = stored.getOwner();
     lastPreparedEpoch = stored.getLastPreparedEpoch();
     firstDiscardedEpoch = stored.getFirstDiscardedEpoch();
-    lastCutBeforeUpsertSink = stored.getLastCutBeforeUpsertSink();
+    lastSegmentBeforeUpsertSink = stored.getLastSegmentBeforeUpsertSink();
   }
 
   AttemptRecord toRecord() {
@@ -47,16 +47,16 @@ public final class Attempt {
         .setWriter(writer)
         .setVnodes(VnodeRanges.toMessage(vnodes))
         .setClosed(closed)
-        .setLastStagedCut(lastStagedCut)
-        .setLastCommittedCut(lastCommittedCut)
+        .setLastStagedSegment(lastStagedSegment)
+        .setLastCommittedSegment(lastCommittedSegment)
         .addAllNextSequences(written.getSequences(indexes))
         .addAllStoredBytes(written.getStoredByteCounts(indexes))
-        .addAllStagedCuts(stagedCuts.toRecords())
+        .addAllStagedSegments(stagedSegments.toRecords())
         .setPreparesCheckpoints(preparesCheckpoints)
         .setOwner(owner)
         .setLastPreparedEpoch(lastPreparedEpoch)
         .setFirstDiscardedEpoch(firstDiscardedEpoch)
-        .setLastCutBeforeUpsertSink(lastCutBeforeUpsertSink)
+        .setLastSegmentBeforeUpsertSink(lastSegmentBeforeUpsertSink)
         .build();
   }
 
@@ -72,7 +72,7 @@ public final class Attempt {
     return vnodes;
   }
 
-  /** Returns whether this attempt can stage no more cuts. Those that it has staged remain. */
+  /** Returns whether this attempt can stage no more segments. Those that it has staged remain. */
   public boolean isClosed() {
     return closed;
   }
@@ -86,25 +86,25 @@ public final class Attempt {
     return written.getTotalRows();
   }
 
-  long getLastStagedCut() {
-    return lastStagedCut;
+  long getLastStagedSegment() {
+    return lastStagedSegment;
   }
 
-  long getLastCommittedCut() {
-    return lastCommittedCut;
+  long getLastCommittedSegment() {
+    return lastCommittedSegment;
   }
 
   long getStagedRows() {
-    return stagedCuts.getRowCount();
+    return stagedSegments.getRowCount();
   }
 
   public long getStagedBytes() {
-    return stagedCuts.getStoredBytes();
+    return stagedSegments.getStoredBytes();
   }
 
   /** Returns an estimate of the heap that this attempt takes, which may differ between members. */
   public long estimateHeapBytes() {
-    return 2L * Long.BYTES * vnodes.getSize() + stagedCuts.getHeapBytes();
+    return 2L * Long.BYTES * vnodes.getSize() + stagedSegments.getHeapBytes();
   }
 
   /** Returns whether its application prepares each checkpoint before it stores it. */
@@ -117,8 +117,8 @@ public final class Attempt {
     return owner;
   }
 
-  StagedCuts getStagedCuts() {
-    return stagedCuts;
+  StagedSegments getStagedSegments() {
+    return stagedSegments;
   }
 
   /** Returns the next sequence of an owned vnode, counted from the start of the attempt. */
@@ -127,15 +127,15 @@ public final class Attempt {
   }
 
   void stageCut(SegmentReport segment) {
-    lastStagedCut = segment.getSegmentNumber();
+    lastStagedSegment = segment.getSegmentNumber();
     written.addCounts(segment.getCounts(), vnodes.start());
-    stagedCuts.addSegment(segment);
+    stagedSegments.addSegment(segment);
   }
 
-  /** See {@link StagedCuts#takeSegments}. */
+  /** See {@link StagedSegments#takeSegments}. */
   List<SegmentReport> takeSegments(long segmentNumber) {
-    lastCommittedCut = segmentNumber;
-    return stagedCuts.takeSegments(segmentNumber);
+    lastCommittedSegment = segmentNumber;
+    return stagedSegments.takeSegments(segmentNumber);
   }
 
   long getLastPreparedEpoch() {
@@ -146,7 +146,7 @@ public final class Attempt {
     lastPreparedEpoch = Math.max(lastPreparedEpoch, epoch);
   }
 
-  /** Returns whether a checkpoint of {@code epoch} with this attempt's cuts was given up. */
+  /** Returns whether a checkpoint of {@code epoch} with this attempt's segments was given up. */
   boolean isEpochDiscarded(long epoch) {
     return firstDiscardedEpoch > 0 && epoch >= firstDiscardedEpoch;
   }
@@ -159,12 +159,12 @@ public final class Attempt {
   }
 
   void recordFirstUpsertSink() {
-    lastCutBeforeUpsertSink = lastStagedCut;
+    lastSegmentBeforeUpsertSink = lastStagedSegment;
   }
 
-  /** Returns whether a commit of cut {@code number} includes one from before the upsert sinks. */
+  /** Returns whether a commit of segment {@code number} includes one from before the upsert sinks. */
   boolean precedesUpsertSink(long number) {
-    return number > lastCommittedCut && lastCommittedCut < lastCutBeforeUpsertSink;
+    return number > lastCommittedSegment && lastCommittedSegment < lastSegmentBeforeUpsertSink;
   }
 
   void markClosed() {

@@ -77,7 +77,7 @@ final class AttemptReclaimer {
                 .filter(later -> later.getVnodes().contains(vnode))
                 .count();
         if (successorCount >= MAX_SUCCESSOR_COUNT
-            || attempt.getStagedCuts().getEntryCount()
+            || attempt.getStagedSegments().getEntryCount()
                 > (long) MAX_ENTRIES_PER_VNODE * attempt.getVnodes().getSize()) {
           discardAttempt(attempt);
         }
@@ -108,7 +108,7 @@ final class AttemptReclaimer {
   }
 
   /**
-   * Gives up the checkpoints after {@code epoch} of the attempts {@code numbers}. Their cuts stay
+   * Gives up the checkpoints after {@code epoch} of the attempts {@code numbers}. Their segments stay
    * while {@code epoch} is uncommitted, because it may name them too.
    */
   void discardCheckpoints(List<Long> numbers, long epoch) {
@@ -151,7 +151,7 @@ final class AttemptReclaimer {
   }
 
   void discardAttempt(Attempt attempt) {
-    attempt.getStagedCuts().listExtents().forEach(blobs::releaseExtent);
+    attempt.getStagedSegments().listExtents().forEach(blobs::releaseExtent);
     blobs.closeBlobs(log, attempt.getNumber());
     attempts.removeAttempt(attempt);
   }
@@ -162,17 +162,17 @@ final class AttemptReclaimer {
   private boolean isUnused(Attempt attempt) {
     return attempt.isClosed()
         && attempt.preparesCheckpoints()
-        && attempt.getLastCommittedCut() == 0
+        && attempt.getLastCommittedSegment() == 0
         && !isPending(attempt);
   }
 
   /**
-   * Returns whether no current candidate names a staged cut of {@code attempt}. A replaced one may.
-   * A savepoint of Flink may name the later cuts of an attempt with a committed one.
+   * Returns whether no current candidate names a staged segment of {@code attempt}. A replaced one may.
+   * A savepoint of Flink may name the later segments of an attempt with a committed one.
    */
   boolean isDiscardable(Attempt attempt) {
     return attempt.preparesCheckpoints()
-        && (attempt.getLastCommittedCut() == 0 || attempt.getLastPreparedEpoch() > 0)
+        && (attempt.getLastCommittedSegment() == 0 || attempt.getLastPreparedEpoch() > 0)
         && !log.getChains().hasCandidateAfter(attempt, log.getCommittedEpoch().value());
   }
 

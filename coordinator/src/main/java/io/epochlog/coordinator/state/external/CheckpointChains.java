@@ -175,7 +175,7 @@ public final class CheckpointChains {
   }
 
   /**
-   * {@code attempt} has ended without a staged cut, so no checkpoint that names it is stored. That
+   * {@code attempt} has ended without a staged segment, so no checkpoint that names it is stored. That
    * of an embedded application stays, because it also guards the candidates that it has replaced.
    */
   void discardUnstaged(Attempt attempt) {

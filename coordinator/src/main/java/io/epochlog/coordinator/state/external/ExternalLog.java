@@ -5,7 +5,7 @@ import static io.epochlog.coordinator.state.Refusals.require;
 import static io.epochlog.rpc.KeyOrderChecks.hasMode;
 
 import io.epochlog.coordinator.proto.AttemptRecord;
-import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.proto.CommitSegments;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
@@ -241,17 +241,17 @@ public final class ExternalLog {
         "attempt %d does not belong to %s",
         number,
         report.getWorker().getNodeId());
-    if (known != null && segment.getSegmentNumber() <= known.getLastStagedCut()) {
+    if (known != null && segment.getSegmentNumber() <= known.getLastStagedSegment()) {
       return;
     }
     Attempt attempt = attempts.getOpenAttempt(number);
     require(
-        segment.getSegmentNumber() == attempt.getLastStagedCut() + 1,
+        segment.getSegmentNumber() == attempt.getLastStagedSegment() + 1,
         ErrorCode.FAILED_PRECONDITION,
-        "cut %d of attempt %d does not follow cut %d",
+        "segment %d of attempt %d does not follow segment %d",
         segment.getSegmentNumber(),
         number,
-        attempt.getLastStagedCut());
+        attempt.getLastStagedSegment());
     new SegmentValidator(log, blobs, report, attempt.getVnodes(), attempt::getNextSequence)
         .checkSegment();
     attempt.stageCut(segment);
@@ -265,7 +265,7 @@ public final class ExternalLog {
     if (attempt != null && attempt.getWriter().equals(writer)) {
       attempt.markClosed();
       blobs.closeBlobs(log, attempt.getNumber());
-      if (attempt.getLastStagedCut() == 0) {
+      if (attempt.getLastStagedSegment() == 0) {
         attempts.removeAttempt(attempt);
         if (tracksCandidates) {
           chains.discardUnstaged(attempt);
@@ -289,7 +289,7 @@ public final class ExternalLog {
   }
 
   @StateMachineOnly
-  public void commitCuts(CommitCuts command) {
+  public void commitSegments(CommitSegments command) {
     ExternalCheckpoint checkpoint = command.getCheckpoint();
     if (checkpoint.getEndsRun() && chains.getRun(checkpoint.getRunId()).getEnded()) {
       discardRepeatedOutput(checkpoint);
@@ -301,7 +301,7 @@ public final class ExternalLog {
     checkPredecessor(checkpoint);
     List<Attempt> committing =
         checkpoint.getSegmentsList().stream().map(this::getStagingAttempt).toList();
-    CutCoverage.checkCoverage(log, checkpoint, committing);
+    SegmentCoverage.checkCoverage(log, checkpoint, committing);
     checkOwnership(checkpoint);
 
     if (recordsEvidence && checkpoint.getEndsRun()) {
@@ -314,7 +314,7 @@ public final class ExternalLog {
     boolean mayMoveKeys =
         checkpoint.getMayMoveKeys()
             && !(skipsNeedlessBarriers && chains.getKeyMappings().isProvenAcrossRanges(checkpoint))
-            && committing.stream().anyMatch(attempt -> attempt.getLastCommittedCut() == 0);
+            && committing.stream().anyMatch(attempt -> attempt.getLastCommittedSegment() == 0);
     List<SegmentReport> segments = new ArrayList<>();
     for (int i = 0; i < committing.size(); i++) {
       segments.addAll(committing.get(i).takeSegments(checkpoint.getSegments(i).getSegmentNumber()));
@@ -364,7 +364,7 @@ public final class ExternalLog {
 
   private boolean hasOpenUpdate(ExternalCheckpoint checkpoint) {
     return checkpoint.getSegmentsList().stream()
-        .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedCut());
+        .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedSegment());
   }
 
   private void checkKeyMapping(ExternalCheckpoint checkpoint) {
@@ -479,7 +479,7 @@ public final class ExternalLog {
         countWrittenRows(repeated));
     repeated.stream()
         .distinct()
-        .filter(attempt -> attempt.getLastCommittedCut() == 0)
+        .filter(attempt -> attempt.getLastCommittedSegment() == 0)
         .forEach(reclaimer::discardAttempt);
   }
 
@@ -568,7 +568,7 @@ public final class ExternalLog {
     if (attempt == null) {
       throw createError(
           ErrorCode.FAILED_PRECONDITION,
-          "the cuts of writer attempt %d were discarded, because later writers of job %s have replaced it or its checkpoint was given up; %s",
+          "the segments of writer attempt %d were discarded, because later writers of job %s have replaced it or its checkpoint was given up; %s",
           number,
           log.getSpec().getName(),
           RESTORE_ADVICE);
@@ -578,16 +578,16 @@ public final class ExternalLog {
 
   private Attempt getStagingAttempt(StagedCutMessage segment) {
     Attempt attempt = getAttempt(segment);
-    long firstSegment = Math.max(1, attempt.getLastCommittedCut());
+    long firstSegment = Math.max(1, attempt.getLastCommittedSegment());
     require(
         segment.getSegmentNumber() >= firstSegment
-            && segment.getSegmentNumber() <= attempt.getLastStagedCut(),
+            && segment.getSegmentNumber() <= attempt.getLastStagedSegment(),
         ErrorCode.FAILED_PRECONDITION,
-        "the checkpoint names cut %d of writer attempt %d; expected cut %d to %d",
+        "the checkpoint names segment %d of writer attempt %d; expected segment %d to %d",
         segment.getSegmentNumber(),
         attempt.getNumber(),
         firstSegment,
-        attempt.getLastStagedCut());
+        attempt.getLastStagedSegment());
     return attempt;
   }
 }

@@ -25,7 +25,7 @@ final class LostCommandCheck {
       Attempt attempt = log.getAttempts().findAttempt(number);
       require(
           number >= historyId
-              || (attempt != null && cut.getSegmentNumber() <= attempt.getLastCommittedCut()),
+              || (attempt != null && cut.getSegmentNumber() <= attempt.getLastCommittedSegment()),
           ErrorCode.FENCED,
           "the coordinators have lost checkpoints since writer attempt %d of job %s was opened; restore the last stored checkpoint and open new writers",
           number,

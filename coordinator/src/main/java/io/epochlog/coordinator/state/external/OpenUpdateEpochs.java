@@ -24,7 +24,7 @@ public final class OpenUpdateEpochs {
   /** The last such epoch that is prepared or committed, or 0. */
   private long lastEpoch;
 
-  /** The epoch from which {@link #lastEpoch} covers every cut, or 0 if there is none. */
+  /** The epoch from which {@link #lastEpoch} covers every segment, or 0 if there is none. */
   private long firstCheckedEpoch;
 
   OpenUpdateEpochs(ChainsRecord stored) {
@@ -52,7 +52,7 @@ public final class OpenUpdateEpochs {
     return firstCheckedEpoch == 0 ? epoch : Math.min(epoch, firstCheckedEpoch - 1);
   }
 
-  /** Records an epoch whose cuts all state whether they end within an update. */
+  /** Records an epoch whose segments all state whether they end within an update. */
   void addCheckedEpoch(long epoch) {
     firstCheckedEpoch = firstCheckedEpoch == 0 ? epoch : firstCheckedEpoch;
   }
@@ -61,7 +61,7 @@ public final class OpenUpdateEpochs {
     return checkpoint.getSegmentsList().stream().allMatch(cut -> cut.hasLastOpenUpdateSegment());
   }
 
-  /** Records the cuts that do not state it, before {@code committing} give up their segments. */
+  /** Records the segments that do not state it, before {@code committing} give up their segments. */
   void recordCommit(LogState log, ExternalCheckpoint checkpoint, List<Attempt> committing) {
     for (int index = 0; index < committing.size(); index++) {
       StagedCutMessage cut = checkpoint.getSegments(index);
@@ -104,13 +104,13 @@ public final class OpenUpdateEpochs {
       require(
           !isUpsert(sink.getSpec()),
           ErrorCode.FAILED_PRECONDITION,
-          "the upsert sink %s was added after a cut of epoch %d ended within an update, and would delete that key; restore the last checkpoint, and write the rows again",
+          "the upsert sink %s was added after a segment of epoch %d ended within an update, and would delete that key; restore the last checkpoint, and write the rows again",
           sink.getSpec().getName(),
           epoch);
     }
   }
 
-  /** Makes the upsert sinks check the rows through {@code epoch}, whose cuts precede them. */
+  /** Makes the upsert sinks check the rows through {@code epoch}, whose segments precede them. */
   private static void extendSinkCheck(LogState log, long epoch) {
     JobSpec.Builder spec = log.getSpec().toBuilder();
     spec.getUnprovenRequirementsBuilderList().stream()

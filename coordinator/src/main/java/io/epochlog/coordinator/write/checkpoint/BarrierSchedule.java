@@ -66,15 +66,15 @@ public final class BarrierSchedule {
   }
 
   /**
-   * Records a barrier that is cut at {@code cutNanos}. One that is ahead of schedule does not move
+   * Records a barrier that is cut at {@code segmentEndNanos}. One that is ahead of schedule does not move
    * the scheduled ones.
    */
-  public void recordBarrier(long cutNanos) {
-    if (cutNanos - nextDueNanos >= 0) {
-      nextDueNanos += ((cutNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
+  public void recordBarrier(long segmentEndNanos) {
+    if (segmentEndNanos - nextDueNanos >= 0) {
+      nextDueNanos += ((segmentEndNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
     }
-    if (cutNanos - oldestDueNanos < 0) {
-      oldestDueNanos = cutNanos;
+    if (segmentEndNanos - oldestDueNanos < 0) {
+      oldestDueNanos = segmentEndNanos;
     }
   }
 
@@ -89,7 +89,7 @@ public final class BarrierSchedule {
   }
 
   /** Returns when a barrier that is issued now is to be cut: when it is due, if that is near. */
-  public long chooseCutNanos(int writerCount) {
+  public long chooseSegmentEndNanos(int writerCount) {
     return getNanosUntilAnnouncement(writerCount) <= 0 && getNanosUntilDue() > 0
         ? nextDueNanos
         : loop.getNanoTime();

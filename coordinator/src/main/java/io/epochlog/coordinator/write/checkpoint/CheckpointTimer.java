@@ -39,7 +39,7 @@ public final class CheckpointTimer {
   private final List<Sample> samples = new ArrayList<>();
   private final List<Long> reportNanos = new ArrayList<>();
   private long periodStartNanos;
-  private long cutNanos;
+  private long segmentEndNanos;
   private String lastNodeId = "";
 
   public CheckpointTimer(EventLoop loop, LogState log) {
@@ -48,13 +48,13 @@ public final class CheckpointTimer {
     periodStartNanos = loop.getNanoTime();
   }
 
-  public void recordBarrier(long newCutNanos) {
-    cutNanos = newCutNanos;
+  public void recordBarrier(long newSegmentEndNanos) {
+    segmentEndNanos = newSegmentEndNanos;
     reportNanos.clear();
   }
 
   public void recordReport(String nodeId) {
-    reportNanos.add(loop.getNanoTime() - cutNanos);
+    reportNanos.add(loop.getNanoTime() - segmentEndNanos);
     lastNodeId = nodeId;
   }
 
@@ -66,7 +66,7 @@ public final class CheckpointTimer {
             reportNanos.getFirst(),
             reportNanos.get(reportNanos.size() / 2),
             reportNanos.getLast(),
-            nowNanos - cutNanos,
+            nowNanos - segmentEndNanos,
             lastNodeId));
     if (nowNanos - periodStartNanos < PERIOD_NANOS) {
       return;

@@ -8,7 +8,7 @@ import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.ExtentVerifier;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.CommandResult;
-import io.epochlog.coordinator.proto.CommitCuts;
+import io.epochlog.coordinator.proto.CommitSegments;
 import io.epochlog.coordinator.proto.OpenWriter;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.LogState;
@@ -188,7 +188,7 @@ public final class ExternalController {
     if (!open.closing) {
       open.closing = true;
       term.recordEvent(
-          "job %s: closing writer attempt %d %s; its staged cuts remain"
+          "job %s: closing writer attempt %d %s; its staged segments remain"
               .formatted(log.getSpec().getName(), open.attempt.getNumber(), cause));
       closeWriter(open.attempt.getWriter()).whenComplete((_, _) -> open.closing = false);
     }
@@ -232,7 +232,7 @@ public final class ExternalController {
         .thenCompose(_ -> runCommand(stage));
   }
 
-  /** Ends an attempt and keeps its staged cuts. */
+  /** Ends an attempt and keeps its staged segments. */
   public CompletableFuture<Empty> closeWriter(WriterId writer) {
     return runCommand(Command.newBuilder().setCloseWriter(writer))
         .whenComplete((_, _) -> owners.releaseLease(writer.getWorker()));
@@ -246,13 +246,13 @@ public final class ExternalController {
   }
 
   /** Makes the segments of {@code checkpoint} the log's next epoch. */
-  public CompletableFuture<Empty> commitCuts(ExternalCheckpoint checkpoint) {
+  public CompletableFuture<Empty> commitSegments(ExternalCheckpoint checkpoint) {
     owners.checkSender(checkpoint);
-    CommitCuts.Builder commit =
-        CommitCuts.newBuilder()
+    CommitSegments.Builder commit =
+        CommitSegments.newBuilder()
             .setCheckpoint(checkpoint)
             .setReceivedAtMs(term.getLoop().getWallTimeMillis());
-    return runCommand(Command.newBuilder().setCommitCuts(commit))
+    return runCommand(Command.newBuilder().setCommitSegments(commit))
         .whenComplete((_, _) -> announceEpoch());
   }
 
@@ -273,7 +273,7 @@ public final class ExternalController {
     return polls.answerPoll(session, poll, false);
   }
 
-  /** Adds the attempts and their staged cuts to {@code status}. */
+  /** Adds the attempts and their staged segments to {@code status}. */
   public void describeWriters(JobStatus.Builder status) {
     updateSessions();
     if (!log.isPaused()) {
@@ -297,7 +297,7 @@ public final class ExternalController {
                 .filter(attempt -> attempt.getNumber() == attemptNumber)
                 .allMatch(attempt -> attempt.estimateHeapBytes() * open.size() < heapBytes),
         ErrorCode.FAILED_PRECONDITION,
-        "the cuts that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
+        "the segments that job %s has staged without a commit fill %d MiB of the coordinator's heap; make the engine's checkpoints complete, restore the last one and open a new writer",
         log.getSpec().getName(),
         MAX_ATTEMPT_HEAP_BYTES >> 20);
   }

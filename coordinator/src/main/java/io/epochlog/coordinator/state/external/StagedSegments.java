@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The uncommitted segments of one attempt that have rows, oldest first. A parsed segment takes 28
  * bytes for each vnode, so they are kept serialized, and compressed once they pile up.
  */
-final class StagedCuts {
+final class StagedSegments {
   private static final int MAX_UNCOMPRESSED_SEGMENT_COUNT = 16;
   private static final int COMPRESSION_LEVEL = 1;
 
@@ -45,7 +45,7 @@ final class StagedCuts {
   private long heapBytes;
 
   /** No segment has a vnode below {@code firstVnode}. */
-  StagedCuts(int firstVnode, List<ByteString> stored) {
+  StagedSegments(int firstVnode, List<ByteString> stored) {
     this.firstVnode = firstVnode;
     stored.forEach(bytes -> appendSegment(parseSegment(bytes)));
   }
@@ -98,7 +98,7 @@ final class StagedCuts {
    */
   List<SegmentReport> takeSegments(long segmentNumber) {
     List<EpochSegment> removed = removeSegments(segmentNumber);
-    List<SegmentReport> taken = new ArrayList<>(Lists.transform(removed, StagedCuts::parseHeader));
+    List<SegmentReport> taken = new ArrayList<>(Lists.transform(removed, StagedSegments::parseHeader));
     if (!taken.isEmpty()) {
       taken.add(taken.removeLast().toBuilder().setCounts(subtractCounts(removed)).build());
     }
@@ -123,7 +123,7 @@ final class StagedCuts {
 
   /**
    * Takes {@code removed} out of {@link #totals}, and returns their sum. It decompresses either
-   * those segments or the remaining ones, so a commit of the last cut decompresses none.
+   * those segments or the remaining ones, so a commit of the last segment decompresses none.
    */
   private VnodeCounts subtractCounts(List<EpochSegment> removed) {
     CountTotals previous = totals;
@@ -212,7 +212,7 @@ final class StagedCuts {
 
   private static IllegalStateException createMalformedError(ByteString bytes, Exception cause) {
     return new IllegalStateException(
-        "a staged cut of " + bytes.size() + " bytes is malformed", cause);
+        "a staged segment of " + bytes.size() + " bytes is malformed", cause);
   }
 
   private static SegmentReport parseSegment(ByteString bytes) {

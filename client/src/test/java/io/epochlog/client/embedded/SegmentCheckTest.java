@@ -21,7 +21,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The checks of embedded writers, up to the creation of a checkpoint. */
-class CutCheckTest {
+class SegmentCheckTest {
   private static final Schema SCHEMA =
       new Schema(List.of(new Column("id", ColumnType.parse("int64"))), List.of("id"));
   private static final VnodeRange ALL_VNODES = new VnodeRange(0, 8);
@@ -91,7 +91,7 @@ class CutCheckTest {
 
   @Test
   void oneRowOutsideItsHashedVnodeEndsTheProof() {
-    CutCheck check = new CutCheck(ALL_VNODES, ALL_VNODES, false, requirements);
+    SegmentCheck check = new SegmentCheck(ALL_VNODES, ALL_VNODES, false, requirements);
     VnodeMapper mapper = new VnodeMapper(SCHEMA, ALL_VNODES);
     int vnode = mapper.computeVnode(row -> row.setLong(0, 1));
 
@@ -119,10 +119,10 @@ class CutCheckTest {
   void hashingIntoANewRangeIsRefusedOnlyUnderShards() {
     DescribeLogResponse log = WITH_UPSERT_SINK.toBuilder().setRequiresFixedVnodes(true).build();
     VnodeRange vnodes = ALL_VNODES.getPart(0, 2);
-    new CutCheck(vnodes, ALL_VNODES, /* hasNewRange= */ true, requirements).checkRangeIsUnchanged();
+    new SegmentCheck(vnodes, ALL_VNODES, /* hasNewRange= */ true, requirements).checkRangeIsUnchanged();
 
-    CutCheck sharded =
-        new CutCheck(
+    SegmentCheck sharded =
+        new SegmentCheck(
             vnodes, ALL_VNODES, /* hasNewRange= */ true, new SinkRequirements(log, () -> log));
 
     assertThatThrownBy(sharded::checkRangeIsUnchanged)
@@ -161,13 +161,13 @@ class CutCheckTest {
   /** Writes every row to its first vnode. */
   private final class Writer {
     private final VnodeRange vnodes;
-    private final CutCheck check;
+    private final SegmentCheck check;
     private final int attempt = ++attemptCount;
     private long segmentNumber;
 
     Writer(VnodeRange vnodes) {
       this.vnodes = vnodes;
-      check = new CutCheck(vnodes, ALL_VNODES, false, requirements);
+      check = new SegmentCheck(vnodes, ALL_VNODES, false, requirements);
     }
 
     void writeRow(Operation operation, long key) {
@@ -175,7 +175,7 @@ class CutCheckTest {
     }
 
     StagedCut stageCut() {
-      check.checkCut();
+      check.checkSegment();
       return new StagedCut(
           StagedCutMessage.newBuilder()
               .setWriter(WriterId.newBuilder().setGeneration(attempt))

@@ -17,9 +17,9 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.StagedCutMessage;
 import java.util.List;
 
-/** Checks that an outside engine's checkpoint has exactly one cut for each vnode. */
-final class CutCoverage {
-  private CutCoverage() {}
+/** Checks that an outside engine's checkpoint has exactly one segment for each vnode. */
+final class SegmentCoverage {
+  private SegmentCoverage() {}
 
   /** The plan comes from the stored attempts, and the reports from the engine's checkpoint. */
   static void checkCoverage(LogState log, ExternalCheckpoint checkpoint, List<Attempt> committing) {
@@ -45,7 +45,7 @@ final class CutCoverage {
     } catch (IllegalArgumentException invalid) {
       throw createError(
           ErrorCode.INVALID_ARGUMENT,
-          "epoch %d needs exactly one cut for each vnode: %s",
+          "epoch %d needs exactly one segment for each vnode: %s",
           phase.getEpoch(),
           String.valueOf(invalid.getMessage()));
     }
@@ -61,7 +61,7 @@ final class CutCoverage {
     require(
         tracker.isComplete(),
         ErrorCode.INVALID_ARGUMENT,
-        "cuts %s of epoch %d do not match the writers that staged them",
+        "segments %s of epoch %d do not match the writers that staged them",
         tracker.getMissingActors().keySet(),
         phase.getEpoch());
   }

@@ -9,17 +9,17 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class StagedCutsTest {
+class StagedSegmentsTest {
   private static final int VNODE_COUNT = 4096;
 
-  private final StagedCuts segments = new StagedCuts(0, List.of());
+  private final StagedSegments segments = new StagedSegments(0, List.of());
 
   @Test
   void manySegmentsTakeLittleHeapAndKeepTheirCountsThroughASnapshot() {
     for (int number = 1; number <= 300; number++) {
       segments.addSegment(createSegment(number, number % 2).build());
     }
-    StagedCuts restored = new StagedCuts(0, segments.toRecords());
+    StagedSegments restored = new StagedSegments(0, segments.toRecords());
 
     assertThat(restored.getHeapBytes()).isLessThan(300L * VNODE_COUNT / 2);
     List<SegmentReport> taken = restored.takeSegments(101);

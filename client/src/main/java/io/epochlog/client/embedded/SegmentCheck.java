@@ -8,10 +8,10 @@ import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 
 /**
- * Checks that a writer's cut ends within no update, and records whether its rows have the vnodes of
- * {@link VnodeMapper}. {@link #addRows} and {@link #checkCut} are for one thread at a time.
+ * Checks that a writer's segment ends within no update, and records whether its rows have the vnodes of
+ * {@link VnodeMapper}. {@link #addRows} and {@link #checkSegment} are for one thread at a time.
  */
-final class CutCheck {
+final class SegmentCheck {
   /** Bounds the heap while no sink needs whole updates. */
   private static final int MAX_OPEN_UPDATE_COUNT = 1 << 18;
 
@@ -29,7 +29,7 @@ final class CutCheck {
    * @param hasNewRange whether the restored checkpoint has cuts, and none of them for {@code
    *     vnodes}
    */
-  CutCheck(
+  SegmentCheck(
       VnodeRange vnodes, VnodeRange allVnodes, boolean hasNewRange, SinkRequirements requirements) {
     this.vnodes = vnodes;
     this.requirements = requirements;
@@ -79,10 +79,10 @@ final class CutCheck {
   }
 
   /**
-   * Is {@link #checkCut} for a caller that checks its rows. If an upsert sink has existed since the
-   * previous cut, that check has seen it, so an open update is an intended delete.
+   * Is {@link #checkSegment} for a caller that checks its rows. If an upsert sink has existed since the
+   * previous segment, that check has seen it, so an open update is an intended delete.
    */
-  boolean endUncheckedCut() {
+  boolean endUncheckedSegment() {
     boolean isCheckedByCaller = hadUpsertSink;
     hadUpsertSink = requirements.requiresPairedUpdates();
     boolean endsWithinUpdate = !openUpdates.isEmpty() && !(isCheckedByCaller && hadUpsertSink);
@@ -91,9 +91,9 @@ final class CutCheck {
   }
 
   /**
-   * Throws if the rows so far must not end a cut, and returns whether they end within an update.
+   * Throws if the rows so far must not end a segment, and returns whether they end within an update.
    */
-  boolean checkCut() {
+  boolean checkSegment() {
     if (!hasHashedVnodes && requirements.requiresKeyOrder() && !requirements.recordsKeyMappings()) {
       throw new IllegalStateException(
           FeatureLevel.V0_4.describeRequirement(
@@ -101,7 +101,7 @@ final class CutCheck {
     }
     checkState(
         openUpdates.isEmpty() || !requirements.fetchRequiresPairedUpdates(),
-        "the writer of vnodes %s has an UPDATE_BEFORE without a later row of its key, so a cut here would make an upsert sink delete that key; write its UPDATE_AFTER before the cut. To remove a key, also the old key of a key change, restore the last checkpoint and write DELETE instead of UPDATE_BEFORE",
+        "the writer of vnodes %s has an UPDATE_BEFORE without a later row of its key, so a segment here would make an upsert sink delete that key; write its UPDATE_AFTER before the segment. To remove a key, also the old key of a key change, restore the last checkpoint and write DELETE instead of UPDATE_BEFORE",
         vnodes);
     boolean endsWithinUpdate = !openUpdates.isEmpty();
     openUpdates.clear();
