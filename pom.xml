@@ -6,7 +6,7 @@
 
   <groupId>io.epochlog</groupId>
   <artifactId>epochlog-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A replicated log store between stream processors and their sinks.</description>
 

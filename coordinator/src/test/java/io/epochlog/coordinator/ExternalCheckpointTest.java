@@ -176,7 +176,8 @@ class ExternalCheckpointTest {
 
     assertRefused(() -> commit(createNext(INITIAL, lowSegment)), "covers 4 of 8 vnodes");
     assertRefused(() -> commit(createNext(INITIAL, lowSegment, lowSegment)), "exactly one segment");
-    assertRefused(() -> commit(createNext(INITIAL, lowSegment, wideSegment)), "exactly one segment");
+    assertRefused(
+        () -> commit(createNext(INITIAL, lowSegment, wideSegment)), "exactly one segment");
     assertRefused(
         () ->
             commit(

@@ -65,14 +65,14 @@ class StatusFormatTest {
   @Test
   void showsTheFeatureLevelAndTheVersionOfEachNode() {
     GetStatusResponse.Builder status =
-        createOutageStatus().setFeatureLevel(FeatureLevel.V0_5.getNumber());
+        createOutageStatus().setFeatureLevel(FeatureLevel.V0_6.getNumber());
     status.getNodesBuilder(0).getVersionBuilder().setRelease("0.3.0");
-    status.getNodesBuilder(1).getVersionBuilder().setRelease("0.5.0");
+    status.getNodesBuilder(1).getVersionBuilder().setRelease("0.6.0");
 
     assertThat(StatusText.formatStatus(status.build()))
-        .contains("0.3.0 on 1/2, 0.5.0 on 1/2 nodes; feature level 0.5\n", "blob-0  down   0.3.0");
+        .contains("0.3.0 on 1/2, 0.6.0 on 1/2 nodes; feature level 0.6\n", "blob-0  down   0.3.0");
     assertThat(StatusJson.formatStatus(status.build()))
-        .contains("\"feature_level\":\"0.5\"", "\"version\":\"0.3.0\"", "\"version\":\"0.5.0\"");
+        .contains("\"feature_level\":\"0.6\"", "\"version\":\"0.3.0\"", "\"version\":\"0.6.0\"");
   }
 
   @Test

@@ -14,8 +14,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * One epoch of a log: its predecessor, and a staged segment for every vnode. An application stores it
- * atomically with its own state, and commits it afterwards. Immutable.
+ * One epoch of a log: its predecessor, and a staged segment for every vnode. An application stores
+ * it atomically with its own state, and commits it afterwards. Immutable.
  */
 public final class Checkpoint {
   private static final int FORMAT_VERSION = 1;
@@ -100,7 +100,8 @@ public final class Checkpoint {
           .putLong(cut.message.getSegmentNumber());
       next.addSegments(cut.message);
     }
-    checkArgument(nextVnode == vnodeCount, "the segments cover %s of %s vnodes", nextVnode, vnodeCount);
+    checkArgument(
+        nextVnode == vnodeCount, "the segments cover %s of %s vnodes", nextVnode, vnodeCount);
     next.getIdBuilder().setEpoch(getEpoch() + 1).setDigest(digest.hash().asLong());
     return new Checkpoint(next.build());
   }

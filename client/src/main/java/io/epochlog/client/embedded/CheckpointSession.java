@@ -86,8 +86,8 @@ public final class CheckpointSession {
   /**
    * Like {@link Checkpoint#createNext}, for this run.
    *
-   * @param endsRun whether the segments are the whole output of a run without stored checkpoints. Only
-   *     the first such checkpoint of a run is committed, and the commits of others do nothing.
+   * @param endsRun whether the segments are the whole output of a run without stored checkpoints.
+   *     Only the first such checkpoint of a run is committed, and the commits of others do nothing.
    */
   public Checkpoint createNext(
       Checkpoint previous, Collection<StagedCut> cuts, KeyMapping keyMapping, boolean endsRun) {
@@ -167,7 +167,8 @@ public final class CheckpointSession {
   public void commitCheckpoint(Checkpoint checkpoint, boolean isStored) {
     coordinator.call(
         Request.newBuilder()
-            .setCommitSegments(createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
+            .setCommitSegments(
+                createMessage(checkpoint, sender.toBuilder().setIsStored(isStored))));
     committedEpoch = checkpoint.getEpoch();
   }
 

@@ -209,7 +209,9 @@ public final class LogWriter implements AutoCloseable {
     flushRows(MoreExecutors.directExecutor());
     checkFailure();
     boolean endsWithinUpdate =
-        options.callerChecksRows() ? segmentCheck.endUncheckedSegment() : segmentCheck.checkSegment();
+        options.callerChecksRows()
+            ? segmentCheck.endUncheckedSegment()
+            : segmentCheck.checkSegment();
     long segmentNumber = writer.endSegment();
     if (endsWithinUpdate) {
       lastOpenUpdateSegment = segmentNumber;
@@ -230,7 +232,10 @@ public final class LogWriter implements AutoCloseable {
         staging);
   }
 
-  /** Drops the rows after the last segment. Staged segments can still be committed, at any later time. */
+  /**
+   * Drops the rows after the last segment. Staged segments can still be committed, at any later
+   * time.
+   */
   @Override
   public void close() {
     if (closed) {

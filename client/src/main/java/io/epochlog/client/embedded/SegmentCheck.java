@@ -8,8 +8,9 @@ import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 
 /**
- * Checks that a writer's segment ends within no update, and records whether its rows have the vnodes of
- * {@link VnodeMapper}. {@link #addRows} and {@link #checkSegment} are for one thread at a time.
+ * Checks that a writer's segment ends within no update, and records whether its rows have the
+ * vnodes of {@link VnodeMapper}. {@link #addRows} and {@link #checkSegment} are for one thread at a
+ * time.
  */
 final class SegmentCheck {
   /** Bounds the heap while no sink needs whole updates. */
@@ -79,8 +80,8 @@ final class SegmentCheck {
   }
 
   /**
-   * Is {@link #checkSegment} for a caller that checks its rows. If an upsert sink has existed since the
-   * previous segment, that check has seen it, so an open update is an intended delete.
+   * Is {@link #checkSegment} for a caller that checks its rows. If an upsert sink has existed since
+   * the previous segment, that check has seen it, so an open update is an intended delete.
    */
   boolean endUncheckedSegment() {
     boolean isCheckedByCaller = hadUpsertSink;
@@ -91,7 +92,8 @@ final class SegmentCheck {
   }
 
   /**
-   * Throws if the rows so far must not end a segment, and returns whether they end within an update.
+   * Throws if the rows so far must not end a segment, and returns whether they end within an
+   * update.
    */
   boolean checkSegment() {
     if (!hasHashedVnodes && requirements.requiresKeyOrder() && !requirements.recordsKeyMappings()) {

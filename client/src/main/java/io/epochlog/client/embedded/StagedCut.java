@@ -8,8 +8,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 
 /**
- * Names all rows that one writer had written when it staged a segment. Those rows are durable, and no
- * sink sees them until a {@link Checkpoint} with this segment, or a later one of the writer, is
+ * Names all rows that one writer had written when it staged a segment. Those rows are durable, and
+ * no sink sees them until a {@link Checkpoint} with this segment, or a later one of the writer, is
  * committed.
  */
 public final class StagedCut {
@@ -17,7 +17,9 @@ public final class StagedCut {
 
   final StagedCutMessage message;
 
-  /** Wraps the protocol message. Applications get their segments from {@link LogWriter#stageCut}. */
+  /**
+   * Wraps the protocol message. Applications get their segments from {@link LogWriter#stageCut}.
+   */
   public StagedCut(StagedCutMessage message) {
     this.message = message;
   }

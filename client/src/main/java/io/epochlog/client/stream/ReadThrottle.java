@@ -55,7 +55,9 @@ public final class ReadThrottle {
   /** {@code sender} sends the read, and returns a future that completes when it ends. */
   private record WaitingRead(LongSupplier byteCounter, Supplier<CompletableFuture<?>> sender) {}
 
-  /** Keeps pauses to half of the time, so that frequent or stalled segments cannot stop a catch-up. */
+  /**
+   * Keeps pauses to half of the time, so that frequent or stalled segments cannot stop a catch-up.
+   */
   private final class PauseLimit {
     private long allowanceNanos = MAX_PAUSE_NANOS;
     private long updatedNanos = loop.getNanoTime();

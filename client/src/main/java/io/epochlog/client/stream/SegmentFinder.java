@@ -61,7 +61,9 @@ final class SegmentFinder {
     }
   }
 
-  /** Every remaining segment up to {@code throughEpoch}, and some of the next epoch, in log order. */
+  /**
+   * Every remaining segment up to {@code throughEpoch}, and some of the next epoch, in log order.
+   */
   record Window(List<EpochSegment> segments, long throughEpoch) {}
 
   /** A blob with indexes above {@code afterEpoch}, none of them below {@code firstEpoch}. */

@@ -10,7 +10,9 @@ import java.util.List;
  * journal/decisions/finding-blocks.md.
  */
 final class BlobIndex {
-  /** Larger indexes gain little from being read together, and would delay that segment's barrier. */
+  /**
+   * Larger indexes gain little from being read together, and would delay that segment's barrier.
+   */
   static final int MAX_BYTES = 1 << 20;
 
   private final int maxSegmentCount;

@@ -119,7 +119,8 @@ class SegmentCheckTest {
   void hashingIntoANewRangeIsRefusedOnlyUnderShards() {
     DescribeLogResponse log = WITH_UPSERT_SINK.toBuilder().setRequiresFixedVnodes(true).build();
     VnodeRange vnodes = ALL_VNODES.getPart(0, 2);
-    new SegmentCheck(vnodes, ALL_VNODES, /* hasNewRange= */ true, requirements).checkRangeIsUnchanged();
+    new SegmentCheck(vnodes, ALL_VNODES, /* hasNewRange= */ true, requirements)
+        .checkRangeIsUnchanged();
 
     SegmentCheck sharded =
         new SegmentCheck(

@@ -289,8 +289,8 @@ public final class WriterController {
   }
 
   /**
-   * A checkpoint's deadline counts from its segment, and not from its announcement. After an adoption,
-   * it counts from the time at which the workers have found this leader.
+   * A checkpoint's deadline counts from its segment, and not from its announcement. After an
+   * adoption, it counts from the time at which the workers have found this leader.
    */
   private void startDeadline() {
     if (!deadlineStarted

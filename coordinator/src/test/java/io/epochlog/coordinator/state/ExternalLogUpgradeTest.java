@@ -199,7 +199,8 @@ class ExternalLogUpgradeTest extends StateMachineFixture {
 
   private void commitCheckpoint(ExternalCheckpoint checkpoint) {
     applyCommand(
-        Command.newBuilder().setCommitSegments(CommitSegments.newBuilder().setCheckpoint(checkpoint)));
+        Command.newBuilder()
+            .setCommitSegments(CommitSegments.newBuilder().setCheckpoint(checkpoint)));
   }
 
   private LogState getExternalLog() {

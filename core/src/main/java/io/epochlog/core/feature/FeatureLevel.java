@@ -11,13 +11,15 @@ public enum FeatureLevel {
   /** The level of release 0.4.0. */
   V0_4(4, "0.4"),
   /** The level of release 0.5.0. */
-  V0_5(5, "0.5");
+  V0_5(5, "0.5"),
+  /** The level of release 0.6.0. */
+  V0_6(6, "0.6");
 
   /** The lowest level at which this release can run. */
   public static final FeatureLevel OLDEST = V0_3;
 
   /** The level of a new cluster. */
-  public static final FeatureLevel LATEST = V0_5;
+  public static final FeatureLevel LATEST = V0_6;
 
   private final int number;
   private final String displayName;

@@ -123,7 +123,9 @@ public final class MemoryBlobNodes {
           "checksums differ");
       long segmentNumber = new BlockDecoder().decodeBlock(frame, 0, rows).tag().segmentNumber();
       verify(
-          segmentNumber == report.getSegmentNumber(), "a block belongs to segment %s", segmentNumber);
+          segmentNumber == report.getSegmentNumber(),
+          "a block belongs to segment %s",
+          segmentNumber);
     }
     Map<Integer, Long> rowCounts = new TreeMap<>();
     for (int row = 0; row < rows.getRowCount(); row++) {

@@ -128,7 +128,7 @@ class RollingUpgradeIT {
     }
     assertThat(cluster.getAdmin().getFeatureLevel()).isEqualTo(getPreviousLevel());
     cluster.runCommand("cluster", "finalize-upgrade");
-    assertThat(cluster.runCommand("status")).contains("0.5.0 on 9/9 nodes; feature level 0.5");
+    assertThat(cluster.runCommand("status")).contains("0.6.0 on 9/9 nodes; feature level 0.6");
     waitForProgress();
     assertPreviousReleaseIsRefused();
 

@@ -162,7 +162,9 @@ public final class Attempt {
     lastSegmentBeforeUpsertSink = lastStagedSegment;
   }
 
-  /** Returns whether a commit of segment {@code number} includes one from before the upsert sinks. */
+  /**
+   * Returns whether a commit of segment {@code number} includes one from before the upsert sinks.
+   */
   boolean precedesUpsertSink(long number) {
     return number > lastCommittedSegment && lastCommittedSegment < lastSegmentBeforeUpsertSink;
   }

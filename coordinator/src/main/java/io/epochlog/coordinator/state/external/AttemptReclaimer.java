@@ -108,8 +108,8 @@ final class AttemptReclaimer {
   }
 
   /**
-   * Gives up the checkpoints after {@code epoch} of the attempts {@code numbers}. Their segments stay
-   * while {@code epoch} is uncommitted, because it may name them too.
+   * Gives up the checkpoints after {@code epoch} of the attempts {@code numbers}. Their segments
+   * stay while {@code epoch} is uncommitted, because it may name them too.
    */
   void discardCheckpoints(List<Long> numbers, long epoch) {
     for (long number : numbers) {
@@ -167,8 +167,8 @@ final class AttemptReclaimer {
   }
 
   /**
-   * Returns whether no current candidate names a staged segment of {@code attempt}. A replaced one may.
-   * A savepoint of Flink may name the later segments of an attempt with a committed one.
+   * Returns whether no current candidate names a staged segment of {@code attempt}. A replaced one
+   * may. A savepoint of Flink may name the later segments of an attempt with a committed one.
    */
   boolean isDiscardable(Attempt attempt) {
     return attempt.preparesCheckpoints()

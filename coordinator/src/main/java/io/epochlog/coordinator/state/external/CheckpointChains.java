@@ -175,8 +175,9 @@ public final class CheckpointChains {
   }
 
   /**
-   * {@code attempt} has ended without a staged segment, so no checkpoint that names it is stored. That
-   * of an embedded application stays, because it also guards the candidates that it has replaced.
+   * {@code attempt} has ended without a staged segment, so no checkpoint that names it is stored.
+   * That of an embedded application stays, because it also guards the candidates that it has
+   * replaced.
    */
   void discardUnstaged(Attempt attempt) {
     prepared.removeIf(

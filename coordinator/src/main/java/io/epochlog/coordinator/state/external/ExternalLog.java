@@ -364,7 +364,8 @@ public final class ExternalLog {
 
   private boolean hasOpenUpdate(ExternalCheckpoint checkpoint) {
     return checkpoint.getSegmentsList().stream()
-        .anyMatch(cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedSegment());
+        .anyMatch(
+            cut -> cut.getLastOpenUpdateSegment() > getAttempt(cut).getLastCommittedSegment());
   }
 
   private void checkKeyMapping(ExternalCheckpoint checkpoint) {

@@ -61,7 +61,9 @@ public final class OpenUpdateEpochs {
     return checkpoint.getSegmentsList().stream().allMatch(cut -> cut.hasLastOpenUpdateSegment());
   }
 
-  /** Records the segments that do not state it, before {@code committing} give up their segments. */
+  /**
+   * Records the segments that do not state it, before {@code committing} give up their segments.
+   */
   void recordCommit(LogState log, ExternalCheckpoint checkpoint, List<Attempt> committing) {
     for (int index = 0; index < committing.size(); index++) {
       StagedCutMessage cut = checkpoint.getSegments(index);

@@ -98,7 +98,8 @@ final class StagedSegments {
    */
   List<SegmentReport> takeSegments(long segmentNumber) {
     List<EpochSegment> removed = removeSegments(segmentNumber);
-    List<SegmentReport> taken = new ArrayList<>(Lists.transform(removed, StagedSegments::parseHeader));
+    List<SegmentReport> taken =
+        new ArrayList<>(Lists.transform(removed, StagedSegments::parseHeader));
     if (!taken.isEmpty()) {
       taken.add(taken.removeLast().toBuilder().setCounts(subtractCounts(removed)).build());
     }

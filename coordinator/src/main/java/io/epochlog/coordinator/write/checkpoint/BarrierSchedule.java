@@ -66,12 +66,13 @@ public final class BarrierSchedule {
   }
 
   /**
-   * Records a barrier that is cut at {@code segmentEndNanos}. One that is ahead of schedule does not move
-   * the scheduled ones.
+   * Records a barrier that is cut at {@code segmentEndNanos}. One that is ahead of schedule does
+   * not move the scheduled ones.
    */
   public void recordBarrier(long segmentEndNanos) {
     if (segmentEndNanos - nextDueNanos >= 0) {
-      nextDueNanos += ((segmentEndNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
+      nextDueNanos +=
+          ((segmentEndNanos - nextDueNanos) / getIntervalNanos() + 1) * getIntervalNanos();
     }
     if (segmentEndNanos - oldestDueNanos < 0) {
       oldestDueNanos = segmentEndNanos;
