@@ -28,6 +28,7 @@
     <module>connectors/generator</module>
     <module>connectors/text</module>
     <module>connectors/file</module>
+    <module>connectors/formats</module>
     <module>connectors/kafka</module>
     <module>connectors/sql</module>
     <module>connectors/postgres</module>
@@ -118,6 +119,11 @@
       <dependency>
         <groupId>io.epochlog</groupId>
         <artifactId>epochlog-file</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochlog</groupId>
+        <artifactId>epochlog-formats</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -22,7 +22,7 @@
   <dependencies>
     <dependency>
       <groupId>io.epochlog</groupId>
-      <artifactId>epochlog-text</artifactId>
+      <artifactId>epochlog-formats</artifactId>
     </dependency>
     <dependency>
       <groupId>org.apache.kafka</groupId>
@@ -35,43 +35,6 @@
     <dependency>
       <groupId>org.apache.avro</groupId>
       <artifactId>avro</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java-util</artifactId>
-      <version>${protobuf.version}</version>
-      <exclusions>
-        <exclusion>
-          <groupId>com.google.code.findbugs</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.google.errorprone</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <!-- The google/type files, which a registry lets a schema import without a reference. -->
-    <dependency>
-      <groupId>com.google.api.grpc</groupId>
-      <artifactId>proto-google-common-protos</artifactId>
-      <version>2.63.1</version>
-    </dependency>
-    <!-- Only its parser of .proto text is used, and no code generator. -->
-    <dependency>
-      <groupId>com.squareup.wire</groupId>
-      <artifactId>wire-schema-jvm</artifactId>
-      <version>7.2.2</version>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>javapoet</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>kotlinpoet-jvm</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.epochlog</groupId>
@@ -92,7 +55,6 @@
         <configuration>
           <environmentVariables>
             <KAFKA_TEST_JAAS>org.apache.kafka.common.security.plain.PlainLoginModule required username="loader" password="hunter2secret";</KAFKA_TEST_JAAS>
-            <REGISTRY_TEST_SECRET>hunter2secret</REGISTRY_TEST_SECRET>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -1,7 +1,7 @@
 package io.epochlog.connector.kafka.sink;
 
 import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.connector.kafka.format.RegistryClient;
+import io.epochlog.connector.format.RegistryClient;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;

@@ -2,8 +2,8 @@ package io.epochlog.connector.kafka.sink;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.format.RegistryOptions;
 import io.epochlog.connector.kafka.common.ClientSettings;
-import io.epochlog.connector.kafka.format.RegistryOptions;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.time.Duration;

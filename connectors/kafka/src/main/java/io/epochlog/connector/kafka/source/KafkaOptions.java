@@ -2,8 +2,8 @@ package io.epochlog.connector.kafka.source;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
+import io.epochlog.connector.format.RecordFormat;
 import io.epochlog.connector.kafka.common.ClientSettings;
-import io.epochlog.connector.kafka.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.fetch.TransactionOutcomes;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;

@@ -11,7 +11,7 @@ import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
-import io.epochlog.connector.kafka.format.RecordFormat;
+import io.epochlog.connector.format.RecordFormat;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;

@@ -1,8 +1,8 @@
 package io.epochlog.connector.kafka.source;
 
 import com.google.common.base.Stopwatch;
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.EventFields;
+import io.epochlog.connector.format.DecoderUnavailableException;
+import io.epochlog.connector.format.EventFields;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.schema.Schema;

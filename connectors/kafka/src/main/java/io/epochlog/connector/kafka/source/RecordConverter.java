@@ -1,10 +1,11 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.EventFields;
-import io.epochlog.connector.kafka.format.FieldHistory;
-import io.epochlog.connector.kafka.format.RecordDecoder;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.DecoderUnavailableException;
+import io.epochlog.connector.format.EventFields;
+import io.epochlog.connector.format.FieldHistory;
+import io.epochlog.connector.format.RecordDecoder;
+import io.epochlog.connector.format.RecordHeader;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
@@ -14,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,8 +79,10 @@ public final class RecordConverter {
     }
 
     @Override
-    public List<Header> getHeaders() {
-      return chunk.getHeaders(index);
+    public List<RecordHeader> getHeaders() {
+      return chunk.getHeaders(index).stream()
+          .map(header -> new RecordHeader(header.key(), header.value()))
+          .toList();
     }
 
     @Override

@@ -1,8 +1,8 @@
 package io.epochlog.connector.kafka.source;
 
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.FieldHistory;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.DecoderUnavailableException;
+import io.epochlog.connector.format.FieldHistory;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;

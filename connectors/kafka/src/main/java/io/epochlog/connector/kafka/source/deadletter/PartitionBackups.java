@@ -1,8 +1,8 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
 import com.google.common.base.Throwables;
+import io.epochlog.connector.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.common.KafkaErrors;
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import java.util.NavigableMap;

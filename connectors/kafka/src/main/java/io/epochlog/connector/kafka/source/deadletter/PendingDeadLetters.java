@@ -6,7 +6,7 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
+import io.epochlog.connector.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionHistory;
 import io.epochlog.connector.kafka.source.PartitionPosition;

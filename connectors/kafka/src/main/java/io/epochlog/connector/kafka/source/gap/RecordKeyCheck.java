@@ -1,7 +1,7 @@
 package io.epochlog.connector.kafka.source.gap;
 
-import io.epochlog.connector.kafka.format.RecordDecoder;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.RecordDecoder;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.text.InputException;

@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.SourceRecord;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -1,7 +1,7 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.DecoderUnavailableException;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.core.row.RowBatch;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

@@ -1,8 +1,8 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.connector.kafka.format.KeyLayout;
-import io.epochlog.connector.kafka.format.KeyLayoutReader;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.KeyLayout;
+import io.epochlog.connector.format.KeyLayoutReader;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnType.Kind;

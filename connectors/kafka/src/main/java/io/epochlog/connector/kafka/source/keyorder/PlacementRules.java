@@ -2,7 +2,7 @@ package io.epochlog.connector.kafka.source.keyorder;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
-import io.epochlog.connector.kafka.format.KeyLayout;
+import io.epochlog.connector.format.KeyLayout;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.TopicAdmin;
 import io.epochlog.core.row.KeyHasher;

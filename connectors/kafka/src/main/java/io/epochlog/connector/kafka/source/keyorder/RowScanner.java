@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
 import io.epochlog.client.connector.SharedKeyFinder;
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.FieldHistory;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.DecoderUnavailableException;
+import io.epochlog.connector.format.FieldHistory;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.RecordConverter;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
-import io.epochlog.connector.kafka.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.format.SourceRecord;
+import io.epochlog.connector.format.DecoderUnavailableException;
+import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.RecordConverter;
