@@ -288,7 +288,7 @@ final class ClusterController {
     List<WriterAssignment> writers = new ArrayList<>();
     List<AssignmentPager.Reader> readers = new ArrayList<>();
     for (LogState log : term.getState().getLogs()) {
-      getJob(log).getWriters().findAssignment(poll.getWorker()).ifPresent(writers::add);
+      writers.addAll(getJob(log).getWriters().listAssignments(poll.getWorker()));
       readers.addAll(getJob(log).listReaders(poll.getWorker()));
     }
     return AssignmentPager.createPage(poll, writers, readers, term.getFirstAssignmentVersion());

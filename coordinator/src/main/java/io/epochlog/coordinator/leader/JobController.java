@@ -1,5 +1,7 @@
 package io.epochlog.coordinator.leader;
 
+import io.epochlog.coordinator.write.WriteProtocol;
+import io.epochlog.coordinator.state.external.ExternalLog;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -23,10 +25,8 @@ import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
-import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.JobRetention;
-import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
@@ -39,14 +39,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedCollection;
 import java.util.concurrent.CompletableFuture;
 
 /** The leader's components for one job. */
 final class JobController implements DiskController.Job {
-  /** A longer gap between an engine's checkpoints is an interruption. */
-  private static final Duration MAX_EXTERNAL_CHECKPOINT_INTERVAL = Duration.ofMinutes(15);
-
   /** A sink's controller and its measured rates. */
   record SinkEntry(ReaderController readers, RateMeter committedRows) {}
 
@@ -56,15 +52,13 @@ final class JobController implements DiskController.Job {
   private final BlobService blobs;
   private final CommandQueue backgroundCommands;
   private final ReadBudgetScheduler readBudget;
-  private final WriterController writers;
-  private final ExternalController externalWriters;
+  private final WriteProtocol writers;
   private final LogLocator locator;
   private final SplitStatusTable splits;
   private final Map<String, SinkEntry> sinksById = new LinkedHashMap<>();
   private final RateMeter savedRows = new RateMeter();
   private final RateMeter savedBytes = new RateMeter();
   private final BacklogTrend backlogTrend = new BacklogTrend();
-  private Duration externalCheckpointInterval;
   private long lastTickNanos = Long.MIN_VALUE;
   private long rejectedReportCount;
   private String lastShorteningWarning = "";
@@ -81,7 +75,6 @@ final class JobController implements DiskController.Job {
     this.log = log;
     this.workers = workers;
     this.blobs = blobs;
-    externalCheckpointInterval = measureExternalCheckpointInterval(log);
     splits = new SplitStatusTable(log, term.getLoop());
     this.backgroundCommands = backgroundCommands;
     readBudget = new ReadBudgetScheduler(term, log, defaultReadBudget);
@@ -94,8 +87,10 @@ final class JobController implements DiskController.Job {
           logLocator.announceCheckpoint();
           sinksById.values().forEach(entry -> entry.readers().advanceCommits());
         };
-    externalWriters = new ExternalController(term, log, blobs, listener);
-    writers = new WriterController(term, log, workers, blobs, backgroundCommands, listener);
+    writers =
+        log.getSpec().hasSource()
+            ? new WriterController(term, log, workers, blobs, backgroundCommands, listener)
+            : new ExternalController(term, log, blobs, listener);
   }
 
   /**
@@ -112,7 +107,6 @@ final class JobController implements DiskController.Job {
       return;
     }
     writers.advanceUnlessSteady();
-    externalWriters.advanceState();
     locator.releaseExpiredPolls();
     readBudget.advanceState();
     sinksById.values().forEach(entry -> entry.readers().advanceCommits());
@@ -120,7 +114,6 @@ final class JobController implements DiskController.Job {
 
   private void advanceState() {
     writers.advanceState();
-    externalWriters.advanceState();
     locator.advanceState();
     readBudget.advanceState();
     sinksById.forEach(
@@ -143,39 +136,17 @@ final class JobController implements DiskController.Job {
           .recordTotal(
               nowNanos,
               sink.getCommittedRowCount(),
-              Comparators.max(getCheckpointInterval(), getCommitInterval(sink)));
+              Comparators.max(writers.getCheckpointInterval(), getCommitInterval(sink)));
     }
     recordSavedTotals();
   }
 
   private void recordCheckpoint() {
-    externalCheckpointInterval = measureExternalCheckpointInterval(log);
     recordSavedTotals();
     backlogTrend.recordBacklog(
         term.getLoop().getNanoTime(),
         log.getBacklogBytes() - log.getHistory().findLastRecord().orElseThrow().getStoredBytes(),
-        Comparators.max(getCheckpointInterval(), findLongestCommitInterval()));
-  }
-
-  private Duration getCheckpointInterval() {
-    return log.getSpec().hasSource()
-        ? Duration.ofMillis(log.getSpec().getCheckpointIntervalMs())
-        : externalCheckpointInterval;
-  }
-
-  /** An outside engine does not state its interval. */
-  private static Duration measureExternalCheckpointInterval(LogState log) {
-    if (log.getSpec().hasSource()) {
-      return Duration.ZERO;
-    }
-    SequencedCollection<CheckpointRecord> lastTwo =
-        log.getHistory()
-            .getRecordsAfter(new Epoch(Math.max(0, log.getCommittedEpoch().value() - 2)));
-    return lastTwo.isEmpty()
-        ? Duration.ZERO
-        : Comparators.min(
-            MAX_EXTERNAL_CHECKPOINT_INTERVAL,
-            Duration.ofMillis(lastTwo.getLast().getDueAtMs() - lastTwo.getFirst().getDueAtMs()));
+        Comparators.max(writers.getCheckpointInterval(), findLongestCommitInterval()));
   }
 
   private static Duration getCommitInterval(SinkState sink) {
@@ -190,13 +161,13 @@ final class JobController implements DiskController.Job {
 
   private void recordSavedTotals() {
     long nowNanos = term.getLoop().getNanoTime();
-    savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows(), getCheckpointInterval());
-    savedBytes.recordTotal(nowNanos, log.getSaved().getTotalBytes(), getCheckpointInterval());
+    savedRows.recordTotal(nowNanos, log.getSaved().getTotalRows(), writers.getCheckpointInterval());
+    savedBytes.recordTotal(
+        nowNanos, log.getSaved().getTotalBytes(), writers.getCheckpointInterval());
   }
 
   void stop() {
     writers.stop();
-    externalWriters.stop();
     locator.stop();
     readBudget.stop();
     sinksById.values().forEach(entry -> entry.readers().stop());
@@ -302,12 +273,14 @@ final class JobController implements DiskController.Job {
     return log;
   }
 
-  WriterController getWriters() {
+  WriteProtocol getWriters() {
     return writers;
   }
 
+  /** Refuses a job that has a source. */
   ExternalController getExternalWriters() {
-    return externalWriters;
+    ExternalLog.requireExternal(log);
+    return (ExternalController) writers;
   }
 
   ReadBudgetScheduler getReadBudget() {

@@ -54,9 +54,6 @@ final class JobStatusReporter {
             .setRejectedReports(job.getRejectedReportCount())
             .setSavedRowsPerSecond(job.getSavedRowsPerSecond());
     job.getWriters().describeWriters(status);
-    if (!log.getSpec().hasSource()) {
-      job.getExternalWriters().describeWriters(status);
-    }
     status.setBackpressured(status.getBackpressured() && !log.isPaused());
     if ((blobs.hasMetadataLoss() || (!log.hasInputEnded() && !status.getInputRejected()))
         && !blobNodes.getPlacementError().isEmpty()) {
@@ -96,12 +93,7 @@ final class JobStatusReporter {
     if (log.isPaused()) {
       return "paused";
     }
-    if (job.getWriters().isRunning()) {
-      return "running";
-    }
-    return log.getWriters().getGeneration().value() <= 1 && log.getCommittedEpoch().value() == 0
-        ? "starting"
-        : "recovering";
+    return job.getWriters().getStateName();
   }
 
   private void addWarnings(JobStatus.Builder status) {

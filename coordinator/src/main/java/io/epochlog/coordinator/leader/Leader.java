@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.leader;
 
+import io.epochlog.coordinator.write.WriteProtocol;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -243,7 +244,7 @@ public final class Leader {
     }
   }
 
-  private WriterController getWriters(WriterId writer) {
+  private WriteProtocol getWriters(WriterId writer) {
     return cluster.getJob(writer.getLogId()).getWriters();
   }
 
@@ -253,21 +254,11 @@ public final class Leader {
 
   private CompletableFuture<AllocateBlobsResponse> allocateBlobs(AllocateBlobsRequest request) {
     WriterId writer = request.getWriter();
-    JobController job = cluster.getJob(writer.getLogId());
-    return cluster
-        .getBlobs()
-        .allocateBlobs(
-            request,
-            job.getLog().getSpec().hasSource()
-                ? job.getWriters().getAssignment(writer).getVnodes()
-                : job.getExternalWriters().getVnodes(writer));
+    return cluster.getBlobs().allocateBlobs(request, getWriters(writer).getVnodes(writer));
   }
 
   private CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
-    JobController job = cluster.getJob(poll.getWriter().getLogId());
-    return job.getLog().getSpec().hasSource()
-        ? job.getWriters().pollWriter(poll)
-        : job.getExternalWriters().pollWriter(poll);
+    return getWriters(poll.getWriter()).pollWriter(poll);
   }
 
   private CompletableFuture<Response.Builder> handleExternalRequest(Request request) {
@@ -331,8 +322,15 @@ public final class Leader {
   }
 
   private CompletableFuture<Response.Builder> addSplits(AddSplitsRequest request) {
-    getWriters(request.getWriter()).getAssignment(request.getWriter());
-    SplitTable splits = cluster.getJob(request.getWriter().getLogId()).getLog().getSplits();
+    WriterId writer = request.getWriter();
+    JobController job = cluster.getJob(writer.getLogId());
+    require(
+        job.getWriters() instanceof WriterController,
+        ErrorCode.FENCED,
+        "log %s has no source",
+        writer.getLogId());
+    job.getWriters().getVnodes(writer);
+    SplitTable splits = job.getLog().getSplits();
     List<String> newIds =
         request.getSplitIdsList().stream().filter(id -> !splits.containsSplit(id)).toList();
     return newIds.isEmpty()
@@ -492,7 +490,7 @@ public final class Leader {
 
   private GetHistoryResponse getHistory(GetHistoryRequest request) {
     LogState log = term.getState().getJob(request.getJobName());
-    WriterController writers = cluster.getJob(log).getWriters();
+    WriteProtocol writers = cluster.getJob(log).getWriters();
     return GetHistoryResponse.newBuilder()
         .addAllCheckpoints(
             log.getHistory().getRecordsAfter(new Epoch(request.getAfterEpoch())).stream()

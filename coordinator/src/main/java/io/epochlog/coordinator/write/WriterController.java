@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.write;
 
+import io.epochlog.rpc.proto.VnodeRangeMessage;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A new leader adopts a generation that has a checkpoint. It opens the next checkpoint at once,
  * and each writer either cuts or repeats its report. See journal/decisions/writer-adoption.md.
  */
-public final class WriterController {
+public final class WriterController implements WriteProtocol {
   /**
    * The least time between a checkpoint and a barrier that only closes blobs or ends a pause's
    * wait.
@@ -105,9 +106,9 @@ public final class WriterController {
     }
   }
 
-  /** Checks timeouts and takes the next step. Called on ticks and after a change of settings. */
+  @Override
   public void advanceState() {
-    if (term.isStopped() || !log.getSpec().hasSource()) {
+    if (term.isStopped()) {
       return;
     }
     if (!term.getState().getBlobs().getLossEvidence().isEmpty()) {
@@ -144,6 +145,7 @@ public final class WriterController {
   }
 
   /** Between checkpoints a timer issues the barrier, so writers with credit need only answers. */
+  @Override
   public void advanceUnlessSteady() {
     if (log.hasInputEnded() || (state instanceof WriterState.Running && !polls.isBackpressured())) {
       polls.releaseExpired();
@@ -152,26 +154,28 @@ public final class WriterController {
     }
   }
 
-  /** Ends the controller, because its term or its log has ended. */
+  @Override
   public void stop() {
     changeState(new WriterState.Stopped());
     polls.failAll();
     reportReplies.failAll();
   }
 
-  /** Returns the writer that {@code worker} should run, if any. */
-  public Optional<WriterAssignment> findAssignment(WorkerIdentity worker) {
+  @Override
+  public List<WriterAssignment> listAssignments(WorkerIdentity worker) {
     return Optional.ofNullable(findGeneration())
         .map(current -> current.getSessions().findWriter(worker))
-        .map(WriterSessions.Writer::assignment);
+        .map(WriterSessions.Writer::assignment)
+        .stream()
+        .toList();
   }
 
-  /** Returns the assignment of a running writer, and refuses any other caller. */
-  public WriterAssignment getAssignment(WriterId writer) {
-    return getWriter(writer).assignment();
+  @Override
+  public VnodeRangeMessage getVnodes(WriterId writer) {
+    return getWriter(writer).assignment().getVnodes();
   }
 
-  /** Answers a writer's poll with the last barrier and its credit. */
+  @Override
   public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
     WriterSession session = getWriter(poll.getWriter()).session();
     WriterGeneration current = requireNonNull(findGeneration());
@@ -187,6 +191,7 @@ public final class WriterController {
   /**
    * Recovers at once, and blames nobody, if the closed writer belongs to the current generation.
    */
+  @Override
   public void recordClosedWriter(WorkerIdentity worker, long generation) {
     if (state instanceof WriterState.Active active
         && !(state instanceof WriterState.Committing)
@@ -197,7 +202,7 @@ public final class WriterController {
     }
   }
 
-  /** Counts a report of this log's writers. */
+  @Override
   public ReportResult recordReport(ReportPhaseRequest report) {
     WriterGeneration current = findGeneration();
     if (current == null) {
@@ -230,13 +235,14 @@ public final class WriterController {
    * Answers a report that {@link #recordReport} has just accepted for the open checkpoint. In a
    * large cluster, the reply waits until that checkpoint has ended.
    */
+  @Override
   public CompletableFuture<ReportPhaseResponse> answerAcceptedSegment() {
     return reportReplies.answerPoll(
         !term.getOptions().pollTimeouts().shouldHoldReportReplies(polls.getCreditHolders().size()),
         ReportPhaseResponse::getDefaultInstance);
   }
 
-  /** Returns whether a checkpoint is between the last tick before its segment and its commit. */
+  @Override
   public boolean isCheckpointOpen() {
     return isBarrierIssued() && getNanosUntilBarrier() < term.getOptions().tickInterval().toNanos();
   }
@@ -245,7 +251,7 @@ public final class WriterController {
     return state instanceof WriterState.Collecting || state instanceof WriterState.Committing;
   }
 
-  /** Returns whether the open checkpoint's barrier is about to be cut, or has just been cut. */
+  @Override
   public boolean isSegmentEnding() {
     if (!isBarrierIssued()) {
       return false;
@@ -256,7 +262,7 @@ public final class WriterController {
     return elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
   }
 
-  /** Returns 0 during a checkpoint, and {@link Long#MAX_VALUE} while no writers are running. */
+  @Override
   public long getNanosUntilBarrier() {
     if (!isRunning()) {
       return Long.MAX_VALUE;
@@ -268,17 +274,32 @@ public final class WriterController {
             : checkpoints.getNanosUntilDue());
   }
 
-  /** Adds the completion time of {@code checkpoint}, whose replication may still be pending. */
+  @Override
   public CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
     return checkpoints.addCompletion(checkpoint);
   }
 
+  @Override
+  public Duration getCheckpointInterval() {
+    return Duration.ofMillis(log.getSpec().getCheckpointIntervalMs());
+  }
+
+  @Override
+  public String getStateName() {
+    if (isRunning()) {
+      return "running";
+    }
+    return log.getWriters().getGeneration().value() <= 1 && log.getCommittedEpoch().value() == 0
+        ? "starting"
+        : "recovering";
+  }
+
   /** Returns whether the writers of a generation have all started. */
-  public boolean isRunning() {
+  private boolean isRunning() {
     return state instanceof WriterState.Running || isBarrierIssued();
   }
 
-  /** Adds the missing actors and the writers' conditions to {@code status}. */
+  @Override
   public void describeWriters(JobStatus.Builder status) {
     status.setRollbackCount(rollbackCount).setPausePending(isPausePending());
     if (state instanceof WriterState.Active active) {

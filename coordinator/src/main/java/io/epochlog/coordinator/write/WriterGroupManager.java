@@ -42,7 +42,6 @@ final class WriterGroupManager {
     Plan plan = log.getWriters().getPlan();
     long generation = log.getWriters().getGeneration().value();
     return term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
-        && log.getSpec().hasSource()
         && plan.getGroupsCount() > 0
         && coversSplitsAndColumns(plan)
         && log.getHistory()

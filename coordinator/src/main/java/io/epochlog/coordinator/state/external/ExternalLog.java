@@ -68,11 +68,7 @@ public final class ExternalLog {
 
   /** Refuses a log that has a source. */
   public ExternalLog(LogState log, ClusterState state) {
-    require(
-        !log.getSpec().hasSource(),
-        ErrorCode.FAILED_PRECONDITION,
-        "job %s reads its own source; an outside writer needs a job with source type external",
-        log.getSpec().getName());
+    requireExternal(log);
     this.log = log;
     blobs = state.getBlobs();
     recordsEvidence = state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
@@ -82,6 +78,15 @@ public final class ExternalLog {
     attempts = log.getAttempts();
     chains = log.getChains();
     reclaimer = new AttemptReclaimer(log, blobs);
+  }
+
+  /** Refuses a log that has a source. */
+  public static void requireExternal(LogState log) {
+    require(
+        !log.getSpec().hasSource(),
+        ErrorCode.FAILED_PRECONDITION,
+        "job %s reads its own source; an outside writer needs a job with source type external",
+        log.getSpec().getName());
   }
 
   /** Returns the log's identity, settings and last checkpoint, and the state of a run if any. */

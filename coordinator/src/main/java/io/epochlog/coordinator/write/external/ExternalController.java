@@ -1,5 +1,10 @@
 package io.epochlog.coordinator.write.external;
 
+import io.epochlog.coordinator.write.WriteProtocol;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import com.google.common.collect.Comparators;
+import io.epochlog.core.id.Epoch;
+import java.util.SequencedCollection;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.Objects.requireNonNull;
 
@@ -46,9 +51,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Serves the writers of an outside engine for one log. All that matters for safety is replicated,
- * so these writers go on under a new leader. It has nothing to do for a log with a source.
+ * so these writers go on under a new leader.
  */
-public final class ExternalController {
+public final class ExternalController implements WriteProtocol {
   /** A writer is closed after this many phase timeouts without a poll, which is 30 s by default. */
   private static final int SILENCE_TIMEOUT_FACTOR = 3;
 
@@ -60,6 +65,9 @@ public final class ExternalController {
 
   /** Lets an application create the checkpoint of a writer that it has just closed. */
   private static final Duration DISCARD_DELAY = Duration.ofSeconds(5);
+
+  /** A longer gap between an engine's checkpoints is an interruption. */
+  private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofMinutes(15);
 
   /** What the leader knows of an open attempt. */
   private static final class OpenAttempt {
@@ -90,6 +98,7 @@ public final class ExternalController {
   private final StagingSpace space;
   private final SortedMap<Long, OpenAttempt> openAttempts = new TreeMap<>();
   private long announcedEpoch;
+  private Duration checkpointInterval;
 
   /** Creates a controller that runs {@code onCheckpoint} after each new epoch. */
   public ExternalController(Term term, LogState log, BlobService blobs, Runnable onCheckpoint) {
@@ -100,6 +109,7 @@ public final class ExternalController {
 
     this.onCheckpoint = onCheckpoint;
     announcedEpoch = log.getCommittedEpoch().value();
+    checkpointInterval = measureCheckpointInterval(log);
     commands = new CommandQueue(term, MAX_IN_FLIGHT_ENTRIES);
     owners = new WriterOwners(term, log);
     space = new StagingSpace(log, blobs.getDisks());
@@ -109,10 +119,8 @@ public final class ExternalController {
   /**
    * Closes silent writers, because only closed blobs are repaired and deleted. Called on each tick.
    */
+  @Override
   public void advanceState() {
-    if (log.getSpec().hasSource()) {
-      return;
-    }
     updateSessions();
     space.advanceClock(term.getActiveNanos());
     polls.releaseDuePolls();
@@ -194,7 +202,7 @@ public final class ExternalController {
     }
   }
 
-  /** Fails the waiting polls. */
+  @Override
   public void stop() {
     polls.failAll();
   }
@@ -256,12 +264,12 @@ public final class ExternalController {
         .whenComplete((_, _) -> announceEpoch());
   }
 
-  /** Returns the range of an open attempt, and refuses any other caller. */
+  @Override
   public VnodeRangeMessage getVnodes(WriterId writer) {
     return VnodeRanges.toMessage(getOpenAttempt(writer).attempt.getVnodes());
   }
 
-  /** Answers a writer's poll with its credit. */
+  @Override
   public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
     WriterSession session = getOpenAttempt(poll.getWriter()).session;
     owners.renewLease(poll.getWriter().getWorker(), poll.getOwner());
@@ -273,12 +281,32 @@ public final class ExternalController {
     return polls.answerPoll(session, poll, false);
   }
 
+  @Override
+  public Duration getCheckpointInterval() {
+    return checkpointInterval;
+  }
+
+  /** An outside engine does not state its interval. */
+  private static Duration measureCheckpointInterval(LogState log) {
+    SequencedCollection<CheckpointRecord> lastTwo =
+        log.getHistory()
+            .getRecordsAfter(new Epoch(Math.max(0, log.getCommittedEpoch().value() - 2)));
+    return lastTwo.isEmpty()
+        ? Duration.ZERO
+        : Comparators.min(
+            MAX_CHECKPOINT_INTERVAL,
+            Duration.ofMillis(lastTwo.getLast().getDueAtMs() - lastTwo.getFirst().getDueAtMs()));
+  }
+
+  @Override
+  public String getStateName() {
+    return log.getAttempts().countOpenAttempts() == 0 ? "idle" : "running";
+  }
+
   /** Adds the attempts and their staged segments to {@code status}. */
+  @Override
   public void describeWriters(JobStatus.Builder status) {
     updateSessions();
-    if (!log.isPaused()) {
-      status.setState(openAttempts.isEmpty() ? "idle" : "running");
-    }
     polls.getCreditHolders().forEach(session -> session.describeWriter(status));
     space.describeStagedRows(status, !openAttempts.isEmpty());
   }
@@ -306,6 +334,7 @@ public final class ExternalController {
     if (log.getCommittedEpoch().value() > announcedEpoch && !term.isStopped()) {
       announcedEpoch = log.getCommittedEpoch().value();
       space.restartPacing();
+      checkpointInterval = measureCheckpointInterval(log);
       onCheckpoint.run();
     }
   }
