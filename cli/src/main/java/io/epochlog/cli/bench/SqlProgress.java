@@ -1,8 +1,8 @@
 package io.epochlog.cli.bench;
 
 import io.epochlog.cli.verify.SinkDatabase;
-import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.progress.ProgressStore;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;

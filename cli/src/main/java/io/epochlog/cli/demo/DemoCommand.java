@@ -13,7 +13,7 @@ import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.cli.verify.TableChecker;
 import io.epochlog.cli.verify.TemporaryCluster;
 import io.epochlog.client.admin.AdminClient;
-import io.epochlog.connector.sql.ProgressStore;
+import io.epochlog.connector.sql.progress.ProgressStore;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.common.Formats;
 import io.epochlog.jobs.common.Polling;

@@ -1,6 +1,6 @@
 package io.epochlog.cli.verify;
 
-import io.epochlog.connector.postgres.PostgresConnections;
+import io.epochlog.connector.postgres.connection.PostgresConnections;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.jobs.common.CommandException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.epochlog.system.faults;
 
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.connector.postgres.PostgresConnections;
-import io.epochlog.connector.sql.ProgressStore;
+import io.epochlog.connector.postgres.connection.PostgresConnections;
+import io.epochlog.connector.sql.progress.ProgressStore;
 import io.epochlog.system.faults.Observation.Position;
 import java.sql.Connection;
 import java.sql.DriverManager;

@@ -1,7 +1,7 @@
 package io.epochlog.connector.iceberg;
 
-import io.epochlog.connector.postgres.PrimaryConnector.HostState;
-import io.epochlog.connector.postgres.TlsDefault;
+import io.epochlog.connector.postgres.connection.PrimaryConnector.HostState;
+import io.epochlog.connector.postgres.connection.TlsDefault;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.HashMap;

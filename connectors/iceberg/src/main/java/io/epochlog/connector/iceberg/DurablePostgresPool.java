@@ -2,9 +2,9 @@ package io.epochlog.connector.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochlog.connector.postgres.PostgresConnections;
-import io.epochlog.connector.postgres.PrimaryConnector;
-import io.epochlog.connector.postgres.PrimaryConnector.HostState;
+import io.epochlog.connector.postgres.connection.PostgresConnections;
+import io.epochlog.connector.postgres.connection.PrimaryConnector;
+import io.epochlog.connector.postgres.connection.PrimaryConnector.HostState;
 import io.epochlog.connector.sql.Statements;
 import java.sql.Connection;
 import java.sql.SQLException;

@@ -2,8 +2,8 @@ package io.epochlog.connector.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochlog.connector.sql.DatabaseFile;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.dialect.DatabaseFile;
 import io.epochlog.core.storage.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -3,7 +3,7 @@ package io.epochlog.connector.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.connector.postgres.PrimaryConnector.HostState;
+import io.epochlog.connector.postgres.connection.PrimaryConnector.HostState;
 import io.epochlog.core.schema.Schema;
 import java.io.Closeable;
 import java.io.IOException;

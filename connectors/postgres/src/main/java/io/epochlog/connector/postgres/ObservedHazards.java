@@ -1,6 +1,8 @@
 package io.epochlog.connector.postgres;
 
-import io.epochlog.connector.sql.StatementLimit;
+import io.epochlog.connector.postgres.table.ColumnAdder;
+import io.epochlog.connector.postgres.table.TransactionLock;
+import io.epochlog.connector.sql.dialect.StatementLimit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 

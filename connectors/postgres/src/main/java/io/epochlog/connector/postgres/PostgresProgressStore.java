@@ -1,9 +1,9 @@
 package io.epochlog.connector.postgres;
 
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.progress.ProgressStore;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

@@ -8,30 +8,61 @@ import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
+import io.epochlog.connector.postgres.connection.ConnectionMonitor;
+import io.epochlog.connector.postgres.connection.PoolerCheck;
+import io.epochlog.connector.postgres.connection.PostgresConnections;
+import io.epochlog.connector.postgres.connection.PostgresOptions;
+import io.epochlog.connector.postgres.connection.PrimaryServer;
+import io.epochlog.connector.postgres.connection.SessionDefaults;
+import io.epochlog.connector.postgres.connection.SessionName;
+import io.epochlog.connector.postgres.connection.ShardHosts;
+import io.epochlog.connector.postgres.connection.StoreIdentifier;
+import io.epochlog.connector.postgres.copy.CopyChannel;
+import io.epochlog.connector.postgres.copy.PostgresType;
+import io.epochlog.connector.postgres.copy.RowLoader;
+import io.epochlog.connector.postgres.socket.AbortableSocketFactory;
+import io.epochlog.connector.postgres.socket.SocketGuard;
+import io.epochlog.connector.postgres.socket.TrackedSocket;
+import io.epochlog.connector.postgres.table.EmptyTableCheck;
+import io.epochlog.connector.postgres.table.FirstWriteCheck;
+import io.epochlog.connector.postgres.table.Relation;
+import io.epochlog.connector.postgres.table.ServerErrors;
+import io.epochlog.connector.postgres.table.TableGuard;
+import io.epochlog.connector.postgres.table.TransactionLock;
+import io.epochlog.connector.postgres.table.TransactionPrologue;
+import io.epochlog.connector.postgres.table.UniqueKey;
+import io.epochlog.connector.postgres.write.AggregateWriter;
+import io.epochlog.connector.postgres.write.AppendWriter;
+import io.epochlog.connector.postgres.write.KeyedTarget;
+import io.epochlog.connector.postgres.write.KeyedWriter;
+import io.epochlog.connector.postgres.write.LegacyKeyCheck;
+import io.epochlog.connector.postgres.write.PostgresKeyProbe;
+import io.epochlog.connector.postgres.write.PostgresKeyTable;
+import io.epochlog.connector.postgres.write.RowErrors;
+import io.epochlog.connector.postgres.write.UpsertWriter;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
-import io.epochlog.connector.sql.KeyProbe;
-import io.epochlog.connector.sql.PositionColumns;
-import io.epochlog.connector.sql.PositionTable;
-import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.RejectedRowException;
-import io.epochlog.connector.sql.RowWriter;
-import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.SinkTables;
-import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.SqlSinkOptions;
-import io.epochlog.connector.sql.StatementLimit;
 import io.epochlog.connector.sql.Statements;
-import io.epochlog.connector.sql.TableCatalog;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.connector.sql.dialect.KeyProbe;
+import io.epochlog.connector.sql.dialect.PositionColumns;
+import io.epochlog.connector.sql.dialect.PositionTable;
+import io.epochlog.connector.sql.dialect.RowWriter;
+import io.epochlog.connector.sql.dialect.ShardReader;
+import io.epochlog.connector.sql.dialect.SqlSession;
+import io.epochlog.connector.sql.dialect.StatementLimit;
+import io.epochlog.connector.sql.progress.ProgressStore;
+import io.epochlog.connector.sql.write.TableCatalog;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.ColumnType;
 import java.net.SocketTimeoutException;
-import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -46,32 +77,17 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.jdbc.AutoSave;
-import org.postgresql.util.PSQLException;
 
 /** A connection to one PostgreSQL shard. */
 final class PostgresSession implements SqlSession {
 
   private static final String DEADLOCK_STATE = "40P01";
-  static final String LOCK_TIMEOUT_STATE = "55P03";
-  static final String CANCELED_STATE = "57014";
 
   /** A prepared statement is missing or exists already, as in another client's session. */
   private static final Set<String> STATEMENT_NAME_STATES = Set.of("26000", "42P05");
 
   /** Missing objects and privileges, and unsupported features. */
   private static final Pattern TABLE_ERROR_STATES = Pattern.compile("(42|3F|0A|54)...|55000");
-
-  /** Notices are off: the driver reads none during a COPY, so they would block the server. */
-  private static final String CONFIGURE_SESSION_SQL =
-      """
-      SELECT extract(epoch FROM current_setting('deadlock_timeout')::interval) * 1000,
-        set_config('application_name', ?, false),
-        set_config('lock_timeout', ?, false),
-        set_config('work_mem', '32MB', false), set_config('jit', 'off', false),
-        set_config('client_min_messages', 'error', false),
-        set_config('default_transaction_isolation', 'read committed', false),
-      """
-          + PostgresConnections.SYNCHRONOUS_COMMIT_SQL;
 
   private final PostgresOptions options;
   private final SinkClaim claim;
@@ -496,7 +512,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean isStatementTimeout(SQLException error) {
-    return CANCELED_STATE.equals(error.getSQLState());
+    return ServerErrors.CANCELED_STATE.equals(error.getSQLState());
   }
 
   @Override
@@ -516,9 +532,11 @@ final class PostgresSession implements SqlSession {
   public SinkException translateError(SQLException error) {
     String state = String.valueOf(error.getSQLState());
     if (state.equals(DEADLOCK_STATE)
-        || (state.equals(LOCK_TIMEOUT_STATE) && mayQuoteRows && timeoutHidesDeadlocks)) {
+        || (state.equals(ServerErrors.LOCK_TIMEOUT_STATE)
+            && mayQuoteRows
+            && timeoutHidesDeadlocks)) {
       hazards.transactionLock().recordDeadlock();
-    } else if (state.equals(LOCK_TIMEOUT_STATE) && mayQuoteRows) {
+    } else if (state.equals(ServerErrors.LOCK_TIMEOUT_STATE) && mayQuoteRows) {
       hazards.transactionLock().recordRowLockTimeout();
     }
     if (mayQuoteRows && isNetworkTimeout(error)) {
@@ -545,7 +563,7 @@ final class PostgresSession implements SqlSession {
     timeoutHidesDeadlocks =
         Statements.queryRows(
                 opened,
-                CONFIGURE_SESSION_SQL,
+                SessionDefaults.CONFIGURE_SESSION_SQL,
                 row -> row.getDouble(1) >= lockTimeoutMillis,
                 name.toString(),
                 Long.toString(lockTimeoutMillis))
@@ -561,24 +579,16 @@ final class PostgresSession implements SqlSession {
     if (isPooled && STATEMENT_NAME_STATES.contains(String.valueOf(error.getSQLState()))) {
       return PoolerCheck.REFUSAL;
     }
-    if (LOCK_TIMEOUT_STATE.equals(error.getSQLState())) {
+    if (ServerErrors.LOCK_TIMEOUT_STATE.equals(error.getSQLState())) {
       return "another session held a lock on the sink's tables for longer than lock_timeout ("
           + options.lockTimeout().toMillis()
           + " ms); pg_locks shows which";
     }
-    for (Throwable cause : Throwables.getCausalChain(error)) {
-      if (cause instanceof SocketTimeoutException && connection != null) {
-        return socketGuard.describeTimeout();
-      }
-      if (cause instanceof PSQLException failure && failure.getServerErrorMessage() != null) {
-        return mayQuoteRows
-            ? ServerErrors.describeWithoutValues(failure)
-            : String.valueOf(failure.getServerErrorMessage().getMessage());
-      }
-    }
-    Throwable rootCause = Throwables.getRootCause(error);
-    // The message of a failed batch can list its parameters.
-    String message = error instanceof BatchUpdateException ? "a batch failed" : error.getMessage();
-    return message + (error.getCause() == null ? "" : " (" + rootCause + ")");
+    boolean hasTimedOut =
+        Throwables.getCausalChain(error).stream()
+            .anyMatch(SocketTimeoutException.class::isInstance);
+    return hasTimedOut && connection != null
+        ? socketGuard.describeTimeout()
+        : ServerErrors.describeError(error, mayQuoteRows);
   }
 }

@@ -3,10 +3,14 @@ package io.epochlog.connector.postgres;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.connector.postgres.table.EmptyTableCheck;
+import io.epochlog.connector.postgres.table.Relation;
+import io.epochlog.connector.postgres.table.ServerErrors;
+import io.epochlog.connector.postgres.write.RowErrors;
 import io.epochlog.connector.sql.ColumnMapping;
-import io.epochlog.connector.sql.ProgressStore;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.progress.ProgressStore;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -207,7 +211,7 @@ record TruncatedTableCheck(Connection connection, SinkTables tables) {
           .anyMatch(
               own -> nextSequences.getOrDefault(own.vnode(), Long.MAX_VALUE) < own.nextSequence());
     } catch (SQLException e) {
-      if (!PostgresSession.CANCELED_STATE.equals(e.getSQLState()) && !RowErrors.isRowError(e)) {
+      if (!ServerErrors.CANCELED_STATE.equals(e.getSQLState()) && !RowErrors.isRowError(e)) {
         throw e;
       }
       LOG.warn(

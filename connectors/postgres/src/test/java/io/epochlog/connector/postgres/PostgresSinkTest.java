@@ -13,6 +13,8 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.connector.postgres.connection.ConnectionMonitor;
+import io.epochlog.connector.postgres.connection.PostgresOptions;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;

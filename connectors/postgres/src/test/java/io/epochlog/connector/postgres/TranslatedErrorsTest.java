@@ -3,6 +3,7 @@ package io.epochlog.connector.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochlog.connector.postgres.table.ErrorContext;
 import io.epochlog.testing.PostgresServer;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;

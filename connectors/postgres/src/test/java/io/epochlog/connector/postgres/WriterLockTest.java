@@ -2,10 +2,10 @@ package io.epochlog.connector.postgres;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.connector.sql.ShardReader;
-import io.epochlog.connector.sql.SqlSink;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.dialect.ShardReader;
+import io.epochlog.connector.sql.sink.SqlSink;
 import io.epochlog.testing.PostgresServer;
 import java.sql.Connection;
 import org.junit.jupiter.api.Tag;

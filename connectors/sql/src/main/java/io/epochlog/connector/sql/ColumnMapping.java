@@ -22,7 +22,8 @@ public record ColumnMapping(
     boolean isSummed,
     boolean isPreserved) {
   /** Returns {@code columns} with {@link #isPreserved} set for each metadata column. */
-  static List<ColumnMapping> preserveMetadata(List<ColumnMapping> columns, int logColumnCount) {
+  public static List<ColumnMapping> preserveMetadata(
+      List<ColumnMapping> columns, int logColumnCount) {
     return columns.stream()
         .map(
             column ->
@@ -57,7 +58,7 @@ public record ColumnMapping(
   }
 
   /** Returns why a column that is added to the schema cannot be NOT NULL, with the remedy. */
-  String describeAddedNotNull() {
+  public String describeAddedNotNull() {
     return ("column %1$s is NOT NULL, but the rows that were saved before it was added to the schema have null in it;"
             + " remove NOT NULL from it. Once those rows are delivered, CHECK (%1$s IS NOT NULL) can take its place")
         .formatted(getSqlName());

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 public record ColumnNames(Map<String, String> targetNames) {
   private static final String OPTION_KEY = "column_names";
 
-  static ColumnNames parse(ConnectorOptions options) {
+  public static ColumnNames parse(ConnectorOptions options) {
     return new ColumnNames(Map.copyOf(options.getMap(OPTION_KEY)));
   }
 

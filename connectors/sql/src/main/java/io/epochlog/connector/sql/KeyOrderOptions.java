@@ -46,7 +46,7 @@ public record KeyOrderOptions(
             .map(_ -> options.getEnum("deleted_keys", DeletedKeys.FORGET)));
   }
 
-  boolean keepsDeletedKeys() {
+  public boolean keepsDeletedKeys() {
     return deletedKeys.equals(Optional.of(DeletedKeys.KEEP));
   }
 
@@ -56,7 +56,7 @@ public record KeyOrderOptions(
   }
 
   /** Returns a text that is equal for two sinks if one can use the other's key table. */
-  static String formatSignature(Schema schema, String versionColumnName) {
+  public static String formatSignature(Schema schema, String versionColumnName) {
     return Stream.concat(schema.key().stream(), Stream.of(versionColumnName))
         .map(schema::findColumnIndex)
         .filter(index -> index >= 0)

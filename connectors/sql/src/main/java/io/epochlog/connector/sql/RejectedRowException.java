@@ -38,7 +38,7 @@ public final class RejectedRowException extends SQLDataException {
     return new RejectedRowException(reason + " (if that is intended, set verify_writes: false)");
   }
 
-  boolean isRowValid() {
+  public boolean isRowValid() {
     return isRowValid;
   }
 }

@@ -31,10 +31,10 @@ public final class RowBuffer {
               new Column("_op", ColumnType.STRING)),
           List.of());
 
-  static final int OPERATION_INDEX = 3;
+  public static final int OPERATION_INDEX = 3;
 
-  static final int EPOCH_INDEX = 0;
-  static final int VNODE_INDEX = 1;
+  public static final int EPOCH_INDEX = 0;
+  public static final int VNODE_INDEX = 1;
   private static final int SEQUENCE_INDEX = 2;
   private static final byte[][] OPERATION_NAMES =
       Arrays.stream(Operation.values())
@@ -49,12 +49,12 @@ public final class RowBuffer {
   /** Whether the operations are only metadata, because retractions have been subtracted. */
   private boolean hasNetSums;
 
-  RowBuffer(Schema schema) {
+  public RowBuffer(Schema schema) {
     rows = new RowBatch(schema);
   }
 
   /** Creates a buffer that holds {@code changes}, without a copy. */
-  RowBuffer(ChangeBatch changes, WriteMode mode) {
+  public RowBuffer(ChangeBatch changes, WriteMode mode) {
     this.changes = changes;
     rows = changes.getRows();
     hasNetSums = mode == WriteMode.INCREMENT;
@@ -109,11 +109,11 @@ public final class RowBuffer {
     return rows.getValueBytes(row);
   }
 
-  RowBatch getRows() {
+  public RowBatch getRows() {
     return rows;
   }
 
-  long getEpoch(int row) {
+  public long getEpoch(int row) {
     return metadata.getColumn(EPOCH_INDEX).getLong(row);
   }
 
@@ -122,11 +122,11 @@ public final class RowBuffer {
     return new KeyPosition(rows.getVnode(row), getEpoch(row));
   }
 
-  long estimateMemoryBytes() {
+  public long estimateMemoryBytes() {
     return rows.estimateMemoryBytes() + metadata.estimateMemoryBytes();
   }
 
-  void appendRows(RowBatch batch) {
+  public void appendRows(RowBatch batch) {
     rows.appendRows(batch);
     int firstRow = appendPositions();
     Arrays.fill(
@@ -139,7 +139,7 @@ public final class RowBuffer {
   /**
    * Copies uncombined rows, with null in {@code omittedColumns} where {@code omitsValues} holds.
    */
-  RowBuffer copyRows(int[] rowIndexes, IntPredicate omitsValues, BitSet omittedColumns) {
+  public RowBuffer copyRows(int[] rowIndexes, IntPredicate omitsValues, BitSet omittedColumns) {
     RowBuffer copy = new RowBuffer(rows.getSchema());
     // A group column can be null, which a builder refuses in a key.
     RowBatch decoded = new RowBatch(new Schema(rows.getSchema().columns(), List.of()));
@@ -179,12 +179,12 @@ public final class RowBuffer {
     namedRowCount = rows.getRowCount();
   }
 
-  long getAllocatedBytes() {
+  public long getAllocatedBytes() {
     return rows.getAllocatedBytes() + metadata.getAllocatedBytes();
   }
 
   /** Removes all rows, and frees their storage if it exceeds {@code maxRetainedBytes}. */
-  void clear(long maxRetainedBytes) {
+  public void clear(long maxRetainedBytes) {
     if (getAllocatedBytes() > maxRetainedBytes) {
       metadata = new RowBatch(METADATA_SCHEMA);
       rows = new RowBatch(rows.getSchema());

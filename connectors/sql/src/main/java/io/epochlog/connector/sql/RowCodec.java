@@ -8,13 +8,13 @@ import java.nio.ByteBuffer;
 import java.util.BitSet;
 
 /** Serializes single rows and keys. The bytes never outlast a transaction. */
-final class RowCodec {
+public final class RowCodec {
   private static final int NULL_LENGTH = -1;
 
   private RowCodec() {}
 
   /** Returns bytes that are equal for two rows exactly if their vnodes and keys are. */
-  static ByteString encodeKey(RowBatch rows, int[] keyIndexes, int row) {
+  public static ByteString encodeKey(RowBatch rows, int[] keyIndexes, int row) {
     int byteCount = Integer.BYTES;
     for (int index : keyIndexes) {
       byteCount += Integer.BYTES + getValueLength(rows.getColumn(index), row);
@@ -33,12 +33,12 @@ final class RowCodec {
   }
 
   /** Returns the row with its operation and log position. */
-  static byte[] encodeRow(RowBuffer buffer, int row) {
+  public static byte[] encodeRow(RowBuffer buffer, int row) {
     return encodeRow(buffer, row, new BitSet());
   }
 
   /** Returns the row with null in each of {@code omittedColumns}. */
-  static byte[] encodeRow(RowBuffer buffer, int row, BitSet omittedColumns) {
+  public static byte[] encodeRow(RowBuffer buffer, int row, BitSet omittedColumns) {
     RowBatch rows = buffer.getRows();
     int columnCount = rows.getSchema().getColumnCount();
     int byteCount = Long.BYTES + Integer.BYTES + Long.BYTES + Byte.BYTES;
@@ -61,7 +61,7 @@ final class RowCodec {
   }
 
   /** Replaces the contents of {@code output} with a row that {@link #encodeRow} has returned. */
-  static void decodeRow(byte[] encoded, RowBatch output) {
+  public static void decodeRow(byte[] encoded, RowBatch output) {
     ByteBuffer input = ByteBuffer.wrap(encoded);
     output.clear();
     output.reserveRows(1);

@@ -3,18 +3,18 @@ package io.epochlog.connector.sql;
 import io.epochlog.client.connector.SinkException;
 import java.sql.SQLException;
 
-/** Carries a {@link SinkException} out of a {@link RowWriter}. It is never a row's error. */
-final class SinkFailure extends SQLException {
+/** Carries a {@link SinkException} out of a {@code RowWriter}. It is never a row's error. */
+public final class SinkFailure extends SQLException {
   private static final long serialVersionUID = 1L;
 
   private final SinkException failure;
 
-  SinkFailure(SinkException failure) {
+  public SinkFailure(SinkException failure) {
     super(failure);
     this.failure = failure;
   }
 
-  SinkException getFailure() {
+  public SinkException getFailure() {
     return failure;
   }
 }

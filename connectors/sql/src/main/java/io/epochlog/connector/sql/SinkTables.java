@@ -14,12 +14,12 @@ public record SinkTables(
     TableName progress,
     @Nullable TableName deadLetters,
     boolean hasCommittedRows) {
-  /** Returns the name of the sink's {@link KeyTable}, which exists only if the sink needs it. */
+  /** Returns the name of the sink's {@code KeyTable}, which exists only if the sink needs it. */
   public TableName getKeyTable() {
     return getKeyTable(sinkId, progress);
   }
 
-  static TableName getKeyTable(SinkId sinkId, TableName progress) {
+  public static TableName getKeyTable(SinkId sinkId, TableName progress) {
     return getPrivateTable("keys", sinkId, progress);
   }
 

@@ -82,7 +82,7 @@ public record SqlSinkOptions(
   }
 
   /** Reads the option {@code progress_table}, and returns null for the default. */
-  static @Nullable TableName parseProgressTable(ConnectorOptions options) {
+  public static @Nullable TableName parseProgressTable(ConnectorOptions options) {
     return options.findValue("progress_table", TableName::parse).orElse(null);
   }
 
@@ -120,7 +120,7 @@ public record SqlSinkOptions(
   /**
    * Returns whether the column at {@code columnIndex} is a count that the query does not select.
    */
-  boolean isInternal(int columnIndex) {
+  public boolean isInternal(int columnIndex) {
     return aggregation != null && aggregation.columns().get(columnIndex).isInternal();
   }
 
@@ -130,7 +130,7 @@ public record SqlSinkOptions(
   }
 
   /** Returns whether a stored value depends on the order of its key's rows, which is checked. */
-  boolean keepsLastRow() {
+  public boolean keepsLastRow() {
     return mode == WriteMode.UPSERT || (isGrouped && hasLatestValueColumn());
   }
 
@@ -145,13 +145,13 @@ public record SqlSinkOptions(
   }
 
   /** Returns {@link KeyOrderOptions#formatSignature}, or an empty string without versions. */
-  String getVersionSignature() {
+  public String getVersionSignature() {
     return keyOrder.hasVersion()
         ? KeyOrderOptions.formatSignature(schema, schema.getColumn(keyOrder.versionIndex()).name())
         : "";
   }
 
-  boolean isKey(int bufferIndex) {
+  public boolean isKey(int bufferIndex) {
     return bufferIndex < schema.getColumnCount()
         && schema.key().contains(schema.getColumn(bufferIndex).name());
   }
@@ -162,7 +162,7 @@ public record SqlSinkOptions(
   }
 
   /**
-   * Returns whether the rows must pass {@link KeyTable#createOrderingWriter}.
+   * Returns whether the rows must pass {@code KeyTable.createOrderingWriter}.
    *
    * @param inexactKeyColumns the key columns in which the table treats different values as equal
    * @throws SinkException if such values could reach different shards
@@ -197,7 +197,7 @@ public record SqlSinkOptions(
    * Returns whether an external job's writers may give one key several vnodes, and nothing checks
    * that although the table keeps latest values.
    */
-  boolean hasUnorderedLatestValues(SinkClaim claim) {
+  public boolean hasUnorderedLatestValues(SinkClaim claim) {
     return hasLatestValueColumn()
         && !isGrouped
         && shardCount == 1
@@ -216,11 +216,11 @@ public record SqlSinkOptions(
   }
 
   /** Returns whether mode increment keeps the latest value of any column. */
-  boolean hasLatestValueColumn() {
+  public boolean hasLatestValueColumn() {
     return mode == WriteMode.INCREMENT && streamLatestValueIndexes().findAny().isPresent();
   }
 
-  IntStream streamLatestValueIndexes() {
+  public IntStream streamLatestValueIndexes() {
     return IntStream.range(0, schema.getColumnCount())
         .filter(index -> getMergeFunction(index) == MergeFunction.LAST);
   }
@@ -230,7 +230,7 @@ public record SqlSinkOptions(
     return column.target().isNotNull() && isSummed(column.bufferIndex());
   }
 
-  boolean refusesNull(ColumnMapping column) {
+  public boolean refusesNull(ColumnMapping column) {
     return column.target().isNotNull() && !startsAtZero(column);
   }
 

@@ -35,7 +35,7 @@ public record TableName(@Nullable String schema, String name) {
   }
 
   /** Returns whether both names can denote one table. A name without a schema may be in any. */
-  boolean mayEqual(TableName other) {
+  public boolean mayEqual(TableName other) {
     return name.equalsIgnoreCase(other.name)
         && (schema == null || other.schema == null || schema.equalsIgnoreCase(other.schema));
   }

@@ -1,4 +1,4 @@
-/** The exactly-once protocol, table management and write modes that SQL sinks share. */
+/** The options, rows and JDBC shorthands that SQL sinks share. */
 @NullMarked
 package io.epochlog.connector.sql;
 

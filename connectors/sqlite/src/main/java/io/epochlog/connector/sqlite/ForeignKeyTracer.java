@@ -4,9 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
-import io.epochlog.connector.sql.RowWriter;
-import io.epochlog.connector.sql.SqlSession;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.dialect.RowWriter;
+import io.epochlog.connector.sql.dialect.SqlSession;
 import java.sql.Connection;
 import java.sql.SQLDataException;
 import java.sql.SQLException;

@@ -1,9 +1,9 @@
 package io.epochlog.connector.sqlite;
 
 import io.epochlog.connector.sql.ColumnMapping;
-import io.epochlog.connector.sql.KeyProbe;
 import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.RowBuffer;
+import io.epochlog.connector.sql.dialect.KeyProbe;
 import java.sql.SQLException;
 import java.util.BitSet;
 import java.util.List;

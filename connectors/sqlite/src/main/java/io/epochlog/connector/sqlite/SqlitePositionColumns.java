@@ -2,10 +2,10 @@ package io.epochlog.connector.sqlite;
 
 import io.epochlog.client.connector.KeyOrderRule.EpochRange;
 import io.epochlog.client.connector.KeyPosition;
-import io.epochlog.connector.sql.PositionColumns;
 import io.epochlog.connector.sql.RowBuffer;
-import io.epochlog.connector.sql.RowWriter;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.connector.sql.dialect.PositionColumns;
+import io.epochlog.connector.sql.dialect.RowWriter;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;

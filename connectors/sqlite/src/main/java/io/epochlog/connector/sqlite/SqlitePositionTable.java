@@ -1,8 +1,8 @@
 package io.epochlog.connector.sqlite;
 
-import io.epochlog.connector.sql.PositionTable;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.dialect.PositionTable;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;

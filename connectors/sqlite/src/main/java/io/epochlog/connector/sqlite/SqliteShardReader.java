@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.connector.sql.ShardReader;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.dialect.ShardReader;
 import io.epochlog.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;

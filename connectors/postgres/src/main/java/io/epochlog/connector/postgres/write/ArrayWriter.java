@@ -1,0 +1,197 @@
+package io.epochlog.connector.postgres.write;
+
+import static io.epochlog.connector.postgres.copy.StagingTable.ROW_INDEX;
+
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.postgres.table.TableGuard;
+import io.epochlog.connector.postgres.table.TransactionPrologue;
+import io.epochlog.connector.sql.ColumnMapping;
+import io.epochlog.connector.sql.RowBuffer;
+import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.schema.ColumnType.Kind;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.postgresql.PGStatement;
+
+/**
+ * Writes rows with distinct keys to a plain table without staging them: it updates from arrays in
+ * key order, and inserts the keys that the update has not found. The caller's staged write decides
+ * about rows that the table refuses, and about a key that another session inserts meanwhile.
+ */
+final class ArrayWriter {
+  /** Bounds the heap of the arrays, which the driver cannot stream. */
+  private static final int MAX_STATEMENT_BYTES = 512 << 10;
+
+  private static final String INSUFFICIENT_PRIVILEGE_STATE = "42501";
+  private static final String SAVEPOINT = "epochlog_arrays";
+
+  /** Leaves the planner only a lookup of each key, in the order of the arrays. */
+  private static final String SETTINGS_SQL =
+      "SET LOCAL enable_seqscan TO %1$s; SET LOCAL enable_hashjoin TO %1$s; SET LOCAL enable_mergejoin TO %1$s; SET LOCAL plan_cache_mode TO %2$s";
+
+  private static final String BEGIN_SQL =
+      "SAVEPOINT " + SAVEPOINT + "; " + SETTINGS_SQL.formatted("off", "force_generic_plan");
+  private static final String END_SQL =
+      SETTINGS_SQL.formatted("DEFAULT", "DEFAULT") + "; RELEASE " + SAVEPOINT;
+
+  private final KeyedTarget target;
+  private final TableGuard guard;
+  private final TransactionPrologue prologue;
+  private final String assignments;
+  private final String insertSql;
+  private final ColumnArrays arrays;
+  private boolean supportsTable;
+
+  /** {@code assignments} and {@code initialValues} read the row {@code epochlog_change}. */
+  ArrayWriter(
+      KeyedTarget target,
+      TableGuard guard,
+      TransactionPrologue prologue,
+      String assignments,
+      String initialValues,
+      int maxColumnCount)
+      throws SQLException, SinkException {
+    this.target = target;
+    this.guard = guard;
+    this.prologue = prologue;
+    this.assignments = assignments;
+    arrays = new ColumnArrays(target);
+    supportsTable =
+        !assignments.isEmpty()
+            && target.columns().size() <= maxColumnCount
+            && hasExactKeys(target)
+            && arrays.canBindColumns();
+    insertSql =
+        "INSERT INTO %s (%s) SELECT %s FROM (SELECT %s) epochlog_change"
+            .formatted(
+                target.name(),
+                ColumnMapping.joinNames(target.columns()),
+                initialValues,
+                arrays.buildSelectList());
+  }
+
+  /** Keys must be equal only if their bits are, which those of 0.0 and -0.0 are not. */
+  private static boolean hasExactKeys(KeyedTarget target) throws SinkException {
+    return target.listInexactKeyColumns().isEmpty()
+        && target.keyColumns().stream()
+            .map(column -> column.source().type().kind())
+            .noneMatch(kind -> kind == Kind.FLOAT32 || kind == Kind.FLOAT64);
+  }
+
+  /**
+   * Writes all rows, or none and returns false.
+   *
+   * @param rowIndexes rows that are no retractions, and have no null key
+   * @param condition under which a stored row is updated
+   */
+  boolean tryWriteRows(RowBuffer rows, int[] rowIndexes, String condition) throws SQLException {
+    if (!mayWriteRows(rows, rowIndexes)) {
+      return false;
+    }
+    Optional<int[]> sorted = KeySorter.sortDistinctKeys(rows, rowIndexes, target.keyColumns());
+    if (sorted.isEmpty()) {
+      return false;
+    }
+    Statements.executeSql(target.connection(), BEGIN_SQL);
+    try {
+      insertRows(rows, updateRows(rows, sorted.get(), condition));
+    } catch (SQLException e) {
+      if (INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState()) && !RowErrors.isRowError(e)) {
+        // Unlike the staged write, the lookup of ctid needs SELECT on the whole table.
+        supportsTable = false;
+      } else if (!RowErrors.isRowError(e)) {
+        throw e;
+      }
+      Statements.executeSql(
+          target.connection(), "ROLLBACK TO " + SAVEPOINT + "; RELEASE " + SAVEPOINT);
+      return false;
+    }
+    Statements.executeSql(target.connection(), END_SQL);
+    return true;
+  }
+
+  /** Returns false if {@link #tryWriteRows} certainly would. */
+  boolean mayWriteRows(RowBuffer rows, int[] rowIndexes) {
+    return supportsTable
+        && rowIndexes.length > 0
+        && guard.isPlainTable()
+        && Arrays.stream(rowIndexes)
+            .allMatch(row -> rows.getValueBytes(row) <= MAX_STATEMENT_BYTES);
+  }
+
+  /** Returns the rows that it has not updated. */
+  private int[] updateRows(RowBuffer rows, int[] rowIndexes, String condition) throws SQLException {
+    IntStream.Builder newRows = IntStream.builder();
+    int columnCount = target.columns().size();
+    String sql = buildUpdateSql(condition);
+    for (int[] part : splitRows(rows, rowIndexes)) {
+      try (PreparedStatement statement = target.connection().prepareStatement(sql)) {
+        if (!condition.equals("true")) {
+          // The key order check has literal epochs, so a stored plan would not be reused.
+          statement.unwrap(PGStatement.class).setPrepareThreshold(0);
+        }
+        arrays.bindRows(statement, rows, part);
+        statement.setInt(columnCount + 1, part.length);
+        statement.setInt(columnCount + 2, part.length);
+        try (ResultSet result = statement.executeQuery()) {
+          if (result.next()) {
+            for (int updatedIndex : (Integer[]) result.getArray(1).getArray()) {
+              part[updatedIndex] = -1;
+            }
+            Arrays.stream(part).filter(row -> row >= 0).forEachOrdered(newRows);
+          }
+        }
+      }
+    }
+    return newRows.build().toArray();
+  }
+
+  private void insertRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
+    for (int[] part : splitRows(rows, rowIndexes)) {
+      try (PreparedStatement statement = target.connection().prepareStatement(insertSql)) {
+        arrays.bindRows(statement, rows, part);
+        statement.execute();
+      }
+    }
+  }
+
+  private List<int[]> splitRows(RowBuffer rows, int[] rowIndexes) {
+    List<int[]> parts = new ArrayList<>();
+    for (int end = 0; end < rowIndexes.length; ) {
+      int start = end;
+      for (long byteCount = 0; end < rowIndexes.length && byteCount < MAX_STATEMENT_BYTES; end++) {
+        byteCount +=
+            rows.getValueBytes(rowIndexes[end]) + (long) Integer.BYTES * target.columns().size();
+      }
+      parts.add(Arrays.copyOfRange(rowIndexes, start, end));
+    }
+    return parts;
+  }
+
+  /**
+   * The planner may scan a table that it takes for tiny once for each key. A separate lookup of
+   * each row's ctid rules that out, and is slower.
+   */
+  private String buildUpdateSql(String condition) {
+    String match = target.key().buildMatch();
+    String join =
+        prologue.seemsLarge()
+            ? "WHERE " + match
+            : ", LATERAL (SELECT ctid AS id FROM %s target WHERE %s OFFSET 0) found WHERE target.ctid = found.id AND (%2$s) IS TRUE"
+                .formatted(target.name(), match);
+    return """
+        WITH epochlog_updated AS (UPDATE %1$s target SET %2$s
+          FROM (SELECT %3$s, generate_series(0, ? - 1) AS %4$s) epochlog_change %5$s AND %6$s
+          RETURNING epochlog_change.%4$s)
+        SELECT coalesce(array_agg(%4$s), '{}') FROM epochlog_updated HAVING count(*) < ?
+        """
+        .formatted(
+            target.name(), assignments, arrays.buildSelectList(), ROW_INDEX, join, condition);
+  }
+}
