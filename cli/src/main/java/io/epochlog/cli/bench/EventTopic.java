@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Futures;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import io.epochlog.cli.verify.FeatureTable;
 import io.epochlog.cli.verify.InputRows;
 import io.epochlog.connector.generator.OfferSchedule;
@@ -12,8 +13,11 @@ import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.jobs.common.CommandException;
+import io.epochlog.jobs.common.Polling;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,6 +28,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamWriteFeature;
@@ -47,6 +52,9 @@ public record EventTopic(
   /** A submission recognizes the partitioner from the existing records, as in a real topic. */
   private static final int INITIAL_RECORD_COUNT = 256;
 
+  private static final Duration LEADER_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(50);
+
   private static final JsonMapper JSON =
       JsonMapper.builder().enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER).build();
   private static final Column EVENT_COUNT = new Column("event_count", ColumnType.INT64);
@@ -61,6 +69,13 @@ public record EventTopic(
     int partitionCount = rows.partitionCount();
     NewTopic topic = new NewTopic(NAME, partitionCount, (short) 1).configs(settings);
     Futures.getUnchecked(admin.createTopics(List.of(topic)).all());
+    // If a partition refuses an idempotent producer's first batch and accepts its second, it
+    // refuses every retry of the first as out of order.
+    if (!Polling.waitUntil(LEADER_TIMEOUT, LEADER_POLL_INTERVAL, () -> hasAllLeaders(admin))) {
+      throw new CommandException(
+          "a partition of topic %s has no leader after %d s"
+              .formatted(NAME, LEADER_TIMEOUT.toSeconds()));
+    }
     try (EventProducer producer = new EventProducer(this, schedule, new long[partitionCount])) {
       producer.sendInitialRows(Math.ceilDiv(INITIAL_RECORD_COUNT, partitionCount));
     }
@@ -130,6 +145,19 @@ public record EventTopic(
     return registryUrl == null
         ? encodeJson(columns, values)
         : SchemaRegistryServer.addHeader(SCHEMA_ID, AvroRecords.encodeRecord(values));
+  }
+
+  /** Only a partition's leader answers a request for its end offset. */
+  private boolean hasAllLeaders(Admin admin) {
+    try {
+      fetchEndOffsets(admin);
+      return true;
+    } catch (UncheckedExecutionException e) {
+      if (e.getCause() instanceof RetriableException) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private static byte[] encodeJson(List<Column> columns, List<Object> values) {
