@@ -124,7 +124,7 @@ final class WriterGeneration {
   void openCheckpoint(long segmentEndNanos) {
     checkState(
         findOpenPhase() == null, "a barrier follows epoch %s while a phase is open", barrierEpoch);
-    segmentEndNanos = segmentEndNanos;
+    this.segmentEndNanos = segmentEndNanos;
     finalBarrierIssued |= sessions.haveSplitsEnded();
     barrierEpoch = log.getNextEpoch().value();
     openCheckpoint =
