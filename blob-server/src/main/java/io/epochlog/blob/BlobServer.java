@@ -1,7 +1,7 @@
 package io.epochlog.blob;
 
 import io.epochlog.blob.disk.BlobDisk;
-import io.epochlog.blob.disk.BlobDisk.StoredBlob;
+import io.epochlog.blob.disk.BlobFiles.StoredBlob;
 import io.epochlog.client.blob.BlobClient;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
@@ -41,6 +41,7 @@ public final class BlobServer {
   private final ProbeService probes;
   private final ReadScheduler scheduler;
   private final ReadService reads;
+  private final RunCache runs;
   private final Verifier verifier;
   private final CheckpointWatermarkStore watermarks;
   private final HeartbeatSender heartbeats;
@@ -78,6 +79,7 @@ public final class BlobServer {
             runtime.createExecutor("blob-read", readThreadCount),
             runtime.createAllocator(),
             scheduler);
+    runs = new RunCache(context, runtime, monitor, scheduler);
     verifier = new Verifier(context, reads);
     watermarks = new CheckpointWatermarkStore(context, runtime.createExecutor("blob-mark", 1));
     heartbeats =
@@ -135,6 +137,7 @@ public final class BlobServer {
         .forEach(blob -> verifier.requestVerification(blob.id()));
     verifier.scheduleScrub();
     monitor.schedulePoll();
+    runs.scheduleEviction();
     heartbeats.sendHeartbeat();
   }
 
@@ -147,6 +150,7 @@ public final class BlobServer {
         case APPEND_BLOB -> handleAppend(request.getAppendBlob(), payload);
         case PROBE_BLOB_NODE -> probes.writePayload(payload).thenApply(_ -> createProbeReply());
         case READ_BLOB -> handleRead(request.getReadBlob());
+        case ACCESS_RUN -> runs.handleRequest(request.getAccessRun(), payload);
         case VERIFY_BLOB -> {
           verifier.requestVerification(new BlobId(request.getVerifyBlob().getBlobId()));
           yield CompletableFuture.completedFuture(new Reply(EMPTY_RESPONSE));
@@ -218,7 +222,9 @@ public final class BlobServer {
   }
 
   private BlobNodeCounters getCounters() {
-    return reads.getCounters().setAppendedBytes(appends.getAppendedBytes()).build();
+    return runs.addCounters(reads.getCounters())
+        .setAppendedBytes(appends.getAppendedBytes())
+        .build();
   }
 
   private BlobHeartbeatRequest.Builder describeStatus() {

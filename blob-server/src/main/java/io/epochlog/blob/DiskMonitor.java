@@ -30,6 +30,9 @@ final class DiskMonitor {
   /** The file system's free space at the last poll, less what has been admitted since. */
   private long fileSystemFreeBytes;
 
+  /** The part of the file system that runs take. It counts as free, because they give way. */
+  private long runBytes;
+
   /** Admitted bytes that the inventory does not count yet. */
   private long reservedBytes;
 
@@ -62,7 +65,19 @@ final class DiskMonitor {
     BlobServerOptions options = context.options();
     long belowCapacity =
         options.capacityBytes() - context.inventory().getUsedBytes() - reservedBytes;
-    return Math.max(0, Math.min(belowCapacity, fileSystemFreeBytes - options.reserveBytes()));
+    return Math.max(
+        0, Math.min(belowCapacity, fileSystemFreeBytes + runBytes - options.reserveBytes()));
+  }
+
+  /** Records the size of the runs that the node has found at its start. */
+  void setRunBytes(long byteCount) {
+    runBytes = byteCount;
+  }
+
+  /** Records that the files of runs have grown or shrunk. */
+  void addRunBytes(long deltaBytes) {
+    runBytes += deltaBytes;
+    fileSystemFreeBytes -= deltaBytes;
   }
 
   /** Admits a write, and returns false if it does not fit. */

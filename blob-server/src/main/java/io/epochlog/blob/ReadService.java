@@ -1,6 +1,7 @@
 package io.epochlog.blob;
 
-import io.epochlog.blob.disk.BlobDisk.Extent;
+import io.epochlog.blob.disk.BlobFiles;
+import io.epochlog.blob.disk.BlobFiles.Extent;
 import io.epochlog.client.blob.BlobClient;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
@@ -88,13 +89,17 @@ final class ReadService {
     return scheduler.scheduleRead(
         readClass,
         byteCount,
-        () -> executor.submit(context.loop(), () -> readFromDisk(id, extents, byteCount)));
+        () ->
+            executor.submit(
+                context.loop(), () -> readFromDisk(context.disk(), allocator, id, extents)));
   }
 
-  private ByteBuf readFromDisk(BlobId id, List<Extent> extents, int byteCount) {
-    ByteBuf bytes = allocateBuffer(byteCount);
+  static ByteBuf readFromDisk(
+      BlobFiles files, ByteBufAllocator allocator, BlobId id, List<Extent> extents) {
+    int byteCount = extents.stream().mapToInt(Extent::length).sum();
+    ByteBuf bytes = allocateBuffer(allocator, byteCount);
     try {
-      context.disk().readExtents(id, extents, bytes.nioBuffer(0, byteCount));
+      files.readExtents(id, extents, bytes.nioBuffer(0, byteCount));
       return bytes.writerIndex(byteCount).retain();
     } catch (NoSuchFileException failure) {
       throw createNotFoundError(id);
@@ -107,7 +112,7 @@ final class ReadService {
     }
   }
 
-  private ByteBuf allocateBuffer(int byteCount) {
+  private static ByteBuf allocateBuffer(ByteBufAllocator allocator, int byteCount) {
     try {
       return allocator.buffer(byteCount, byteCount);
     } catch (OutOfMemoryError exhausted) {

@@ -2,6 +2,7 @@ package io.epochlog.blob;
 
 import com.google.common.primitives.Bytes;
 import io.epochlog.blob.disk.BlobDisk;
+import io.epochlog.blob.disk.BlobFiles;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.proto.CheckpointWatermark;
 import java.io.EOFException;
@@ -72,6 +73,11 @@ final class FakeBlobDisk implements BlobDisk {
     copy.metadataId = metadataId;
     copy.checkpointWatermark = checkpointWatermark;
     return copy;
+  }
+
+  @Override
+  public BlobFiles getRunFiles() {
+    return new FakeBlobDisk();
   }
 
   @Override

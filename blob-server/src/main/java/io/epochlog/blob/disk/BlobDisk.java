@@ -2,11 +2,8 @@ package io.epochlog.blob.disk;
 
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.proto.CheckpointWatermark;
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -14,53 +11,12 @@ import java.util.Optional;
  * may undo written bytes until {@link Writer#syncData}, and creations, replacements and deletions
  * until {@link #syncDirectory}. A write that finds no space throws {@link DiskFullException}.
  */
-public interface BlobDisk {
-  /**
-   * A blob that a node finds at its start.
-   *
-   * @param mayHavePadding whether {@code sizeBytes} may include zeros after the last frame
-   */
-  record StoredBlob(BlobId id, long sizeBytes, boolean mayHavePadding) {}
-
-  /** Contiguous bytes of a blob. */
-  record Extent(long offset, int length) {
-    /** Returns the offset after the last byte. */
-    public long getEnd() {
-      return offset + length;
-    }
-  }
-
-  /** Appends to one file. Used by one thread at a time, and only closed after a failure. */
-  interface Writer extends Closeable {
-    /** Appends the remaining bytes of {@code buffers}. */
-    void appendBuffers(List<ByteBuffer> buffers) throws IOException;
-
-    /** Makes all appended bytes durable. */
-    void syncData() throws IOException;
-  }
-
+public interface BlobDisk extends BlobFiles {
   /** Returns the id that the disk received when it was formatted. */
   String getDiskId();
 
-  /**
-   * Discards unfinished replacements, syncs the directory and lists the blobs. Called once, before
-   * any write.
-   */
-  List<StoredBlob> loadBlobs() throws IOException;
-
-  /** Creates an empty blob. Fails if it exists. */
-  Writer createBlob(BlobId id) throws IOException;
-
-  /** Continues a blob whose writer was closed after it had synced {@code length} bytes. */
-  Writer reopenBlob(BlobId id, long length) throws IOException;
-
-  /**
-   * Copies {@code extents}, in order, to {@code destination}, and advances its position.
-   *
-   * @throws java.nio.file.NoSuchFileException if the blob does not exist
-   * @throws java.io.EOFException if an extent ends after the end of the file
-   */
-  void readExtents(BlobId id, List<Extent> extents, ByteBuffer destination) throws IOException;
+  /** Returns the files of runs, which share the space of the blobs and have ids of their own. */
+  BlobFiles getRunFiles() throws IOException;
 
   /** Starts an empty replacement for a blob, which reads do not see. */
   Writer createReplacement(BlobId id) throws IOException;
@@ -73,9 +29,6 @@ public interface BlobDisk {
 
   /** Shortens a blob without a writer to {@code length} bytes. A power loss may undo this. */
   void truncateBlob(BlobId id, long length) throws IOException;
-
-  /** Deletes the blob if it exists. */
-  void deleteBlob(BlobId id) throws IOException;
 
   /**
    * Hints that a checkpoint starts after {@code delay}, so that deletions avoid it. Never blocks.

@@ -3,8 +3,8 @@ package io.epochlog.blob.disk;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.epochlog.blob.disk.BlobDisk.Extent;
-import io.epochlog.blob.disk.BlobDisk.Writer;
+import io.epochlog.blob.disk.BlobFiles.Extent;
+import io.epochlog.blob.disk.BlobFiles.Writer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -1,7 +1,7 @@
 package io.epochlog.blob.disk;
 
-import io.epochlog.blob.disk.BlobDisk.Extent;
-import io.epochlog.blob.disk.BlobDisk.Writer;
+import io.epochlog.blob.disk.BlobFiles.Extent;
+import io.epochlog.blob.disk.BlobFiles.Writer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

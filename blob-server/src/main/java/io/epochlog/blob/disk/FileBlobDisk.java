@@ -1,9 +1,9 @@
 package io.epochlog.blob.disk;
 
 import com.google.common.primitives.Longs;
-import io.epochlog.blob.disk.BlobDisk.Extent;
-import io.epochlog.blob.disk.BlobDisk.StoredBlob;
-import io.epochlog.blob.disk.BlobDisk.Writer;
+import io.epochlog.blob.disk.BlobFiles.Extent;
+import io.epochlog.blob.disk.BlobFiles.StoredBlob;
+import io.epochlog.blob.disk.BlobFiles.Writer;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.storage.DataDirectory;
@@ -47,7 +47,7 @@ public final class FileBlobDisk implements BlobDisk {
   private final RedundantFile metadataIdFile;
   private final Path checkpointWatermarkFile;
   private final FileAccess access;
-  private final MaintenancePause deletionPause = new MaintenancePause(System.nanoTime());
+  private final MaintenancePause deletionPause;
   private volatile @Nullable IOException directorySyncFailure;
 
   /**
@@ -63,6 +63,23 @@ public final class FileBlobDisk implements BlobDisk {
     DurableFiles.createDirectories(blobDirectory);
     fileStore = Files.getFileStore(blobDirectory);
     access = directIo ? selectAccess(blobDirectory) : new BufferedFileAccess();
+    deletionPause = new MaintenancePause(System.nanoTime());
+  }
+
+  private FileBlobDisk(FileBlobDisk parent, String directoryName) throws IOException {
+    diskId = parent.diskId;
+    blobDirectory = parent.blobDirectory.resolveSibling(directoryName);
+    metadataIdFile = parent.metadataIdFile;
+    checkpointWatermarkFile = parent.checkpointWatermarkFile;
+    DurableFiles.createDirectories(blobDirectory);
+    fileStore = parent.fileStore;
+    access = parent.access;
+    deletionPause = parent.deletionPause;
+  }
+
+  @Override
+  public BlobFiles getRunFiles() throws IOException {
+    return new FileBlobDisk(this, "runs");
   }
 
   @Override

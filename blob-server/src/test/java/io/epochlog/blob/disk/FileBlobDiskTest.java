@@ -3,9 +3,9 @@ package io.epochlog.blob.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.blob.disk.BlobDisk.Extent;
-import io.epochlog.blob.disk.BlobDisk.StoredBlob;
-import io.epochlog.blob.disk.BlobDisk.Writer;
+import io.epochlog.blob.disk.BlobFiles.Extent;
+import io.epochlog.blob.disk.BlobFiles.StoredBlob;
+import io.epochlog.blob.disk.BlobFiles.Writer;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.storage.DataDirectory;

@@ -90,13 +90,20 @@ final class NodeCollector implements MultiCollector {
         "blob_free_bytes", "The room for more replicas.", labels, (double) status.getFreeBytes());
     metrics.addCounter(
         "blob_appended_bytes", "Bytes appended by writers.", labels, counters.getAppendedBytes());
+    metrics.addCounter(
+        "blob_run_appended_bytes",
+        "Bytes of combined runs appended by sink tasks.",
+        labels,
+        counters.getRunAppendedBytes());
     Map.of(
             "tail",
             counters.getTailReadBytes(),
             "historical",
             counters.getHistoricalReadBytes(),
             "repair",
-            counters.getRepairReadBytes())
+            counters.getRepairReadBytes(),
+            "run",
+            counters.getRunReadBytes())
         .forEach(
             (priority, byteCount) ->
                 metrics.addCounter(

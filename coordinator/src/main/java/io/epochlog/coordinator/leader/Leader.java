@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.leader;
 
-import io.epochlog.coordinator.write.WriteProtocol;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -9,6 +8,7 @@ import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.LogLocator;
 import io.epochlog.coordinator.read.ReaderController;
+import io.epochlog.coordinator.read.RunCatalog;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.SplitTable;
@@ -16,6 +16,7 @@ import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.WriteProtocol;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.core.feature.FeatureLevel;
@@ -53,6 +54,8 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SyncRunsRequest;
+import io.epochlog.rpc.proto.SyncRunsResponse;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.Comparator;
@@ -70,6 +73,7 @@ public final class Leader {
   private final NodeStatusReporter nodeStatuses;
   private final CommandQueue adminCommands;
   private final VariableNameGuard variableNames;
+  private final RunCatalog runs;
 
   /** Creates a leader that does nothing until {@link #start}. */
   public Leader(NodeId self, Term term) {
@@ -79,6 +83,7 @@ public final class Leader {
     nodeStatuses =
         new NodeStatusReporter(
             term, cluster.getWorkers(), cluster.getBlobs().getNodes(), cluster.getFeatureLevels());
+    runs = new RunCatalog(term, cluster.getBlobs().getNodes());
     adminCommands = new CommandQueue(term);
     variableNames = new VariableNameGuard(term, cluster.getWorkers());
   }
@@ -147,6 +152,7 @@ public final class Leader {
               .thenApply(response::setAcquireReadBudget);
       case REPORT_SINK_TASKS ->
           reportSinkTasks(request.getReportSinkTasks()).thenApply(response::setReportSinkTasks);
+      case SYNC_RUNS -> completedFuture(response.setSyncRuns(syncRuns(request.getSyncRuns())));
       case DESCRIBE_CONSUMER, OPEN_READER, REPORT_READER ->
           new ConsumerRequests(term, this::getReaders).handleRequest(request);
       case POLL_COMMIT_TASK ->
@@ -352,6 +358,11 @@ public final class Leader {
         .getJob(poll.getSinkTask().getLogId())
         .getLocator()
         .pollLog(poll, getReaders(poll.getSinkTask()));
+  }
+
+  private SyncRunsResponse syncRuns(SyncRunsRequest request) {
+    JobController job = cluster.getJob(request.getSinkTask().getLogId());
+    return runs.syncRuns(request, job.getReaders(request.getSinkTask()), job.getLocator());
   }
 
   private CompletableFuture<AcquireReadBudgetResponse> acquireReadBudget(

@@ -27,6 +27,7 @@ import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Tells sink tasks where the committed rows of one log are. It never mentions an open epoch. */
@@ -132,10 +133,7 @@ public final class LogLocator {
           if (state.getSpec().getConsumer()) {
             addFingerprints(new Epoch(poll.getAfterEpoch()), response);
           }
-          log.getHistory()
-              .findLastRecord()
-              .map(this::identifyCheckpoint)
-              .ifPresent(response::setHeadCheckpoint);
+          findHeadCheckpoint().ifPresent(response::setHeadCheckpoint);
           return response.build();
         });
   }
@@ -164,6 +162,10 @@ public final class LogLocator {
   boolean lacksCheckpoint(ObservedCheckpoint checkpoint) {
     return checkpoint.getTermId() != term.getFirstAssignmentVersion()
         && log.getHistory().lacksCheckpoint(checkpoint.getEpoch(), checkpoint.getFingerprint());
+  }
+
+  Optional<ObservedCheckpoint> findHeadCheckpoint() {
+    return log.getHistory().findLastRecord().map(this::identifyCheckpoint);
   }
 
   private ObservedCheckpoint identifyCheckpoint(CheckpointRecord checkpoint) {

@@ -26,6 +26,7 @@ import io.epochlog.coordinator.term.DemandShares;
 import io.epochlog.coordinator.term.RateShares;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
@@ -438,6 +439,7 @@ public final class ReaderController {
         .setRetentionTimeMs(sink.getRetention().getTimeMillis())
         .setTruncatedEpochSum(sink.sumTruncatedEpochs(sinkTask.getRange()))
         .setPaused(isPaused)
+        .setRunsEnabled(term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_6))
         .setClaimDeferred(!isPaused && !admission.tryAdmit(sinkTask, sinkTasks))
         .setIdle(isPaused && !sink.isPaused())
         .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())

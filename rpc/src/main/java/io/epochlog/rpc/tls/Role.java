@@ -47,6 +47,7 @@ public enum Role {
           COMMIT_SEGMENTS,
           VERIFY_RESTORE ->
           this == WRITER;
+      case ACCESS_RUN, SYNC_RUNS -> this == WORKER;
       case RAFT -> this == COORDINATOR;
       case BLOB_HEARTBEAT -> this == BLOB;
       case POLL_ASSIGNMENTS, REPORT_SPLITS, PING_LEADER, REPORT_SINK_TASKS, POLL_COMMIT_TASK ->
@@ -70,6 +71,7 @@ public enum Role {
           READ_BLOB,
           VERIFY_BLOB,
           CHECK_REPLICA,
+          ACCESS_RUN,
           GET_BLOB_COUNTERS ->
           this == BLOB;
       default -> this == COORDINATOR;

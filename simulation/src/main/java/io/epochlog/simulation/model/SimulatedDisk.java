@@ -1,9 +1,9 @@
 package io.epochlog.simulation.model;
 
 import io.epochlog.blob.disk.BlobDisk;
-import io.epochlog.blob.disk.BlobDisk.Extent;
-import io.epochlog.blob.disk.BlobDisk.StoredBlob;
-import io.epochlog.blob.disk.BlobDisk.Writer;
+import io.epochlog.blob.disk.BlobFiles.Extent;
+import io.epochlog.blob.disk.BlobFiles.StoredBlob;
+import io.epochlog.blob.disk.BlobFiles.Writer;
 import io.epochlog.blob.disk.DiskFullException;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.proto.CheckpointWatermark;
@@ -43,6 +43,7 @@ public final class SimulatedDisk implements BlobDisk {
   private final Map<Long, SimulatedFile> replacements = new HashMap<>();
   private final Map<Long, Integer> highestDurableLengths = new HashMap<>();
   private final Set<Long> deletedBlobIds = new HashSet<>();
+  private final SimulatedRunFiles runFiles;
   private SortedMap<Long, SimulatedFile> backup = new TreeMap<>();
   private @Nullable String metadataId;
   private Optional<CheckpointWatermark> checkpointWatermark = Optional.empty();
@@ -59,6 +60,7 @@ public final class SimulatedDisk implements BlobDisk {
     this.world = world;
     this.draws = world.getDraws();
     this.nodeId = nodeId;
+    runFiles = new SimulatedRunFiles(world, this::getFreeBytes);
   }
 
   public String getNodeId() {
@@ -117,6 +119,7 @@ public final class SimulatedDisk implements BlobDisk {
   /** Drops what a power loss may drop. */
   public void losePower() {
     powerLossCount++;
+    runFiles.losePower();
     long nowNanos = world.getCluster().getNanoTime();
     busyUntilNanos = nowNanos;
     for (DirectoryChange change : unsyncedChanges) {
@@ -140,6 +143,7 @@ public final class SimulatedDisk implements BlobDisk {
   /** Replaces the disk with an empty one. */
   public void wipeDisk() {
     formatCount++;
+    runFiles.deleteAll();
     metadataId = null;
     checkpointWatermark = Optional.empty();
     backup = new TreeMap<>();
@@ -162,9 +166,15 @@ public final class SimulatedDisk implements BlobDisk {
 
   /** Changes one byte of a random blob. */
   public void corruptBlob() {
+    runFiles.corruptRun();
     if (!files.isEmpty()) {
       draws.drawElement(List.copyOf(files.values())).corruptByte(draws);
     }
+  }
+
+  @Override
+  public SimulatedRunFiles getRunFiles() {
+    return runFiles;
   }
 
   @Override
@@ -262,7 +272,7 @@ public final class SimulatedDisk implements BlobDisk {
 
   @Override
   public long getFreeBytes() {
-    return Math.max(0, capacityBytes - getUsedBytes());
+    return Math.max(0, capacityBytes - getUsedBytes() - runFiles.getUsedBytes());
   }
 
   @Override
