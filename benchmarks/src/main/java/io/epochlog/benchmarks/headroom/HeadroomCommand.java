@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -57,7 +58,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
 
   private static final Duration STEP_TIMEOUT = Duration.ofMinutes(20);
   private static final Duration SETTLING_TIME = Duration.ofSeconds(20);
-  private static final Duration INTERVAL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
   private static final int WARM_UP_ACTOR_COUNT = 4;
 
   @Mixin LoadOptions load = new LoadOptions();
@@ -68,14 +69,24 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
   @Option(names = "--actors", paramLabel = "N", description = "For each job.")
   int actorCount = 4_000;
 
-  @Option(names = "--vnodes", paramLabel = "N", description = "Each has its own split.")
+  @Option(names = "--vnodes", paramLabel = "N", description = "For each job.")
   int vnodeCount = VnodeRange.MAX_VNODE_COUNT;
 
-  @Option(names = "--sinks", paramLabel = "N")
-  int sinkCount = 1;
+  @Option(
+      names = "--splits",
+      paramLabel = "N",
+      description = "For each job. By default, one for each vnode.")
+  @Nullable Integer splitCount;
 
-  @Option(names = "--lanes", paramLabel = "N", description = "For each worker and sink; 1 or 2.")
-  int sinkTasksPerWorker = 1;
+  @Option(
+      names = "--sink-tasks",
+      paramLabel = "N",
+      split = ",",
+      description = "For each sink of a job. By default, one sink with a task on each worker.")
+  List<Integer> sinkTaskCounts = new ArrayList<>();
+
+  @Option(names = "--interval", paramLabel = "TIME", description = "The checkpoint interval.")
+  Duration checkpointInterval = Duration.ofSeconds(1);
 
   @Option(names = "--duration", paramLabel = "TIME", description = "Each measured period.")
   Duration duration = Duration.ofSeconds(100);
@@ -222,22 +233,27 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
             .setName(name)
             .setParallelism(parallelism)
             .setVnodeCount(vnodeCount)
-            .setCheckpointIntervalMs(INTERVAL.toMillis())
+            .setCheckpointIntervalMs(checkpointInterval.toMillis())
             .setBacklogCapBytes(Long.MAX_VALUE)
             .setSource(SourceSpec.getDefaultInstance());
     SubmitJobRequest.Builder request =
         SubmitJobRequest.newBuilder()
             .setLogId(UUID.randomUUID().toString())
             .setJob(job)
-            .addAllSplitIds(IntStream.range(0, vnodeCount).mapToObj(Integer::toString).toList());
-    for (int i = 0; i < sinkCount; i++) {
+            .addAllSplitIds(
+                IntStream.range(0, Objects.requireNonNullElse(splitCount, vnodeCount))
+                    .mapToObj(Integer::toString)
+                    .toList());
+    List<Integer> taskCounts =
+        sinkTaskCounts.isEmpty() ? List.of(load.workerCount) : sinkTaskCounts;
+    for (int i = 0; i < taskCounts.size(); i++) {
       request
           .addSinksBuilder()
           .setSinkId(UUID.randomUUID().toString())
           .getSpecBuilder()
           .setName("sink" + i)
           .setShardCount(1)
-          .setMaxConnections(load.workerCount * sinkTasksPerWorker);
+          .setMaxConnections(taskCounts.get(i));
     }
     admin.submitUncheckedJob(request.build());
   }
@@ -252,7 +268,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
                 / start.getSecondsToMetadataLimit();
     setInterval(admin, LightNodes.FILL_INTERVAL);
     waitForStatus(admin, status -> status.getMetadataUsedBytes() >= targetBytes);
-    setInterval(admin, INTERVAL);
+    setInterval(admin, checkpointInterval);
   }
 
   /** Spreads the jobs' barriers over {@code interval}, as separate submissions do. */
@@ -272,18 +288,19 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     ProcessHandle process = leader.findProcess().orElseThrow();
     Duration leaderStartCpuTime = getCpuTime(process);
     Duration generatorStartCpuTime = getCpuTime(ProcessHandle.current());
-    long startRequestCount = PollingClient.getRequestCount();
+    SocketCounters startCounters = SocketCounters.readCounters(process.pid());
     long startNanos = System.nanoTime();
     measureCheckpoints(admin, period);
     double elapsedNanos = (double) (System.nanoTime() - startNanos);
     printText(
-        "%s: %.0f requests/s, cores of the leader %.2f, cores of the load generator %.2f%n"
+        "%s: cores of the leader %.2f, cores of the load generator %.2f; the leader %s%n"
             .formatted(
                 period,
-                (PollingClient.getRequestCount() - startRequestCount) * 1e9 / elapsedNanos,
                 getCpuTime(process).minus(leaderStartCpuTime).toNanos() / elapsedNanos,
                 getCpuTime(ProcessHandle.current()).minus(generatorStartCpuTime).toNanos()
-                    / elapsedNanos));
+                    / elapsedNanos,
+                SocketCounters.readCounters(process.pid())
+                    .describeRates(startCounters, elapsedNanos / 1e9)));
   }
 
   private void measureCheckpoints(AdminClient admin, String period) {
@@ -319,7 +336,7 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     Polling.sleepFor(Duration.ofSeconds(8));
     printText(
         "leader killed: longest checkpoint %d ms%n"
-            .formatted(fetchLatencies(admin, killMillis - INTERVAL.toMillis()).max()));
+            .formatted(fetchLatencies(admin, killMillis - checkpointInterval.toMillis()).max()));
     leader.startProcess();
   }
 
@@ -334,13 +351,13 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     for (String name : listJobNames()) {
       CheckpointHistory history = new CheckpointHistory();
       history.addCheckpoints(admin.getHistory(name, 0));
-      latencies.addAll(history.computeLatencies(startMillis, endMillis, INTERVAL));
+      latencies.addAll(history.computeLatencies(startMillis, endMillis, checkpointInterval));
     }
     return latencies.computeSummary();
   }
 
   private static void waitForStatus(AdminClient admin, Predicate<GetStatusResponse> condition) {
-    if (!Polling.waitUntil(STEP_TIMEOUT, INTERVAL, () -> condition.test(admin.getStatus()))) {
+    if (!Polling.waitUntil(STEP_TIMEOUT, POLL_INTERVAL, () -> condition.test(admin.getStatus()))) {
       throw new CommandException(
           "the cluster made no progress for " + STEP_TIMEOUT.toMinutes() + " minutes");
     }

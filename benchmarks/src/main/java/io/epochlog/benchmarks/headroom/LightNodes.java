@@ -9,8 +9,8 @@ import java.time.Duration;
 final class LightNodes {
   static final String ID_PREFIX = "light-";
 
-  /** At this checkpoint interval a writer closes a blob with each segment. */
-  static final Duration FILL_INTERVAL = Duration.ofMillis(500);
+  /** At this unusual checkpoint interval a writer closes a blob with each segment. */
+  static final Duration FILL_INTERVAL = Duration.ofMillis(333);
 
   private LightNodes() {}
 

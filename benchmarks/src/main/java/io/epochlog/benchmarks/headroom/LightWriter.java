@@ -3,6 +3,7 @@ package io.epochlog.benchmarks.headroom;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.writer.SplitOffset;
+import io.epochlog.client.writer.UploadOptions;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -28,7 +29,6 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Answers each barrier at once, with rows in every vnode and a new offset for every split. */
 final class LightWriter {
   private static final int INDEX_BYTES = 1_000;
-  private static final int MIN_SECONDS_PER_BLOB = 30;
 
   /** From a barrier's announcement. A real writer replaces its standby 100 ms after the segment. */
   private static final Duration ROTATION_DELAY = Duration.ofMillis(200);
@@ -45,9 +45,9 @@ final class LightWriter {
   private long creditLimitBytes;
   private long lastSegmentEpoch;
   private long blobLength;
-  private int blobSegmentCount;
-  private int shortIntervalCount;
-  private long segmentsPerBlob = MIN_SECONDS_PER_BLOB;
+  private long blobSegmentCount;
+  private int fillIntervalCount;
+  private long segmentsPerBlob;
 
   LightWriter(
       PollingClient client,
@@ -66,7 +66,15 @@ final class LightWriter {
             .build();
     lastSegmentEpoch = findStartEpoch(assignment);
     // As in a real writer, the first blob lasts between half and all of the usual time.
-    blobSegmentCount = ThreadLocalRandom.current().nextInt(MIN_SECONDS_PER_BLOB / 2);
+    blobSegmentCount = ThreadLocalRandom.current().nextLong(computeSegmentsPerBlob(0) / 2 + 1);
+  }
+
+  private long computeSegmentsPerBlob(long maxBlobAgeMillis) {
+    UploadOptions options = UploadOptions.DEFAULT;
+    return Math.min(
+        options.maxSegmentsPerBlob(),
+        Math.max(options.maxBlobAge().toMillis(), maxBlobAgeMillis)
+            / assignment.getJob().getCheckpointIntervalMs());
   }
 
   /** An aborted epoch's number is not used again, so it may lie before the start phase's. */
@@ -129,13 +137,12 @@ final class LightWriter {
     if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
       barrierEpoch = poll.getBarrierEpoch();
       long intervalMillis = poll.getNextBarrierInMs() - poll.getBarrierDelayUs() / 1_000;
-      // A late barrier also has a short interval, but only once.
-      shortIntervalCount =
-          intervalMillis <= LightNodes.FILL_INTERVAL.toMillis() + 1 ? shortIntervalCount + 1 : 0;
-      segmentsPerBlob =
-          shortIntervalCount > 3
-              ? 1
-              : Math.max(MIN_SECONDS_PER_BLOB, poll.getMaxBlobAgeMs() / 1_000);
+      // A late barrier can have any interval, but only once.
+      fillIntervalCount =
+          Math.abs(intervalMillis - LightNodes.FILL_INTERVAL.toMillis()) <= 2
+              ? fillIntervalCount + 1
+              : 0;
+      segmentsPerBlob = fillIntervalCount > 3 ? 1 : computeSegmentsPerBlob(poll.getMaxBlobAgeMs());
       long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
       // Built ahead, or the writers of one machine would queue for its processors at the segment.
       ReportPhaseRequest report = createSegmentReport(barrierEpoch);

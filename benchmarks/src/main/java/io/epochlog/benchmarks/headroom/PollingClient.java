@@ -1,6 +1,6 @@
 package io.epochlog.benchmarks.headroom;
 
-import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
@@ -10,25 +10,28 @@ import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A connection to the coordinator with its own thread, as each side of a real node has. */
 final class PollingClient {
+  private static final Logger LOG = LoggerFactory.getLogger(PollingClient.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final LongAdder REQUEST_COUNT = new LongAdder();
 
   private final Endpoint endpoint;
-  private final EventLoop loop;
+  private final GuardedLoop loop;
   private final CoordinatorClient heartbeatClient;
   private final CoordinatorClient writerClient;
   private final CoordinatorClient sinkTaskClient;
 
   PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
     endpoint = runtime.createEndpoint(name);
-    loop = endpoint.getLoop();
+    loop =
+        new GuardedLoop(endpoint.getLoop(), failure -> LOG.error("{} has failed", name, failure));
     heartbeatClient = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
     writerClient =
         new CoordinatorClient(
@@ -38,25 +41,26 @@ final class PollingClient {
         heartbeatClient.createBackgroundClient(endpoint, cluster, runtime.createRandom());
   }
 
-  /** Returns the number of calls that all clients have made. */
-  static long getRequestCount() {
-    return REQUEST_COUNT.sum();
+  CoordinatorClient getHeartbeatCaller() {
+    return heartbeatClient;
   }
 
   Endpoint getEndpoint() {
     return endpoint;
   }
 
-  EventLoop getLoop() {
+  GuardedLoop getLoop() {
     return loop;
+  }
+
+  CompletableFuture<Response> call(Request.Builder request) {
+    Request message = request.build();
+    return chooseClient(message).call(message, CALL_TIMEOUT);
   }
 
   /** Repeats a request until it is answered, or the caller is fenced. */
   void sendRequest(Supplier<Request.Builder> request, Consumer<Response> onResponse) {
-    REQUEST_COUNT.increment();
-    Request message = request.get().build();
-    chooseClient(message)
-        .call(message, CALL_TIMEOUT)
+    call(request.get())
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {

@@ -112,7 +112,11 @@ public final class ReaderHost {
     SinkClients clients =
         clientsBySinkId.computeIfAbsent(
             assignment.getStartPhase().getSinkId(),
-            _ -> new SinkClients(new SinkTaskReporter(context), new SinkTaskClient.SharedPolls()));
+            _ ->
+                new SinkClients(
+                    new SinkTaskReporter(
+                        context.loop(), context::sendRequest, context.options().reportInterval()),
+                    new SinkTaskClient.SharedPolls()));
     SinkTask sinkTask = SinkTask.create(context, worker, assignment, clients.polls());
     SinkTaskController controller =
         new SinkTaskController(

@@ -1,6 +1,6 @@
 package io.epochlog.worker.sink;
 
-import io.epochlog.client.stream.ReaderContext;
+import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -9,16 +9,19 @@ import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.ReportSinkTasksRequest;
 import io.epochlog.rpc.proto.ReportSinkTasksResponse;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Sends the reports of one sink's sink tasks on this worker together, one request at a time. It
  * never waits for the sink. Confined to the reader loop.
  */
-final class SinkTaskReporter {
+public final class SinkTaskReporter {
   /**
    * How long a commit's report waits for those of the other sink tasks, which commit the same
    * epoch.
@@ -26,7 +29,7 @@ final class SinkTaskReporter {
   private static final long LINGER_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A sink task's side of the exchange. */
-  interface Member {
+  public interface Member {
     ReportSinkTaskRequest createReport();
 
     /** Applies the verdict on the claim of {@code report}, the pause and the rate limit. */
@@ -43,7 +46,9 @@ final class SinkTaskReporter {
     void handleMissingCheckpoint();
   }
 
-  private final ReaderContext context;
+  private final GuardedLoop loop;
+  private final Function<Request.Builder, CompletableFuture<Response>> sender;
+  private final long minIntervalNanos;
   private final Set<Member> members = new LinkedHashSet<>();
 
   /** The members with a change, which are reported at {@link #changeDueNanos}. */
@@ -58,19 +63,26 @@ final class SinkTaskReporter {
   private ScheduledTask timer = () -> {};
   private boolean requestInFlight;
 
-  SinkTaskReporter(ReaderContext context) {
-    this.context = context;
-    intervalNanos = context.options().reportInterval().toNanos();
-    fullReportNanos = context.loop().getNanoTime();
+  /** Creates a reporter whose periodic reports are at least {@code minInterval} apart. */
+  public SinkTaskReporter(
+      GuardedLoop loop,
+      Function<Request.Builder, CompletableFuture<Response>> sender,
+      Duration minInterval) {
+    this.loop = loop;
+    this.sender = sender;
+    minIntervalNanos = minInterval.toNanos();
+    intervalNanos = minIntervalNanos;
+    fullReportNanos = loop.getNanoTime();
   }
 
-  void addMember(Member member) {
+  /** Adds a member, and reports it at once. */
+  public void addMember(Member member) {
     members.add(member);
     reportNow(member);
   }
 
   /** The member gets no further report or response. */
-  void removeMember(Member member) {
+  public void removeMember(Member member) {
     members.remove(member);
     changedMembers.remove(member);
   }
@@ -87,18 +99,16 @@ final class SinkTaskReporter {
   }
 
   /** Reports a member as soon as all have a change, or after a short delay. */
-  void reportSoon(Member member) {
+  public void reportSoon(Member member) {
     // Where the coordinator asks for fewer reports, sink tasks that commit at different times share
     // one
     // too.
-    addChange(
-        member,
-        Math.max(LINGER_NANOS, intervalNanos - context.options().reportInterval().toNanos()));
+    addChange(member, Math.max(LINGER_NANOS, intervalNanos - minIntervalNanos));
   }
 
   private void addChange(Member member, long delayNanos) {
     if (members.contains(member)) {
-      long nowNanos = context.loop().getNanoTime();
+      long nowNanos = loop.getNanoTime();
       long remainingNanos =
           changedMembers.isEmpty() ? delayNanos : Math.min(delayNanos, changeDueNanos - nowNanos);
       changedMembers.add(member);
@@ -112,16 +122,13 @@ final class SinkTaskReporter {
     if (!requestInFlight && hasMembers()) {
       long dueNanos = changedMembers.isEmpty() ? fullReportNanos + intervalNanos : changeDueNanos;
       timer =
-          context
-              .loop()
-              .schedule(
-                  Duration.ofNanos(Math.max(0, dueNanos - context.loop().getNanoTime())),
-                  this::sendReports);
+          loop.schedule(
+              Duration.ofNanos(Math.max(0, dueNanos - loop.getNanoTime())), this::sendReports);
     }
   }
 
   private void sendReports() {
-    long nowNanos = context.loop().getNanoTime();
+    long nowNanos = loop.getNanoTime();
     if (nowNanos - fullReportNanos >= intervalNanos / 2
         || changedMembers.size() == members.size()) {
       changedMembers.addAll(members);
@@ -135,15 +142,12 @@ final class SinkTaskReporter {
     }
     List<ReportSinkTaskRequest> reports = reported.stream().map(Member::createReport).toList();
     requestInFlight = true;
-    context
-        .loop()
-        .handleOutcome(
-            context.sendRequest(
-                Request.newBuilder()
-                    .setReportSinkTasks(
-                        ReportSinkTasksRequest.newBuilder().addAllSinkTasks(reports))),
-            response -> handleResponses(reported, reports, response.getReportSinkTasks()),
-            failure -> handleFailure(reported, RpcException.convertFailure(failure)));
+    loop.handleOutcome(
+        sender.apply(
+            Request.newBuilder()
+                .setReportSinkTasks(ReportSinkTasksRequest.newBuilder().addAllSinkTasks(reports))),
+        response -> handleResponses(reported, reports, response.getReportSinkTasks()),
+        failure -> handleFailure(reported, RpcException.convertFailure(failure)));
   }
 
   private void handleResponses(
@@ -151,9 +155,7 @@ final class SinkTaskReporter {
       List<ReportSinkTaskRequest> reports,
       ReportSinkTasksResponse responses) {
     intervalNanos =
-        Math.max(
-            context.options().reportInterval().toNanos(),
-            Duration.ofMillis(responses.getMinReportIntervalMs()).toNanos());
+        Math.max(minIntervalNanos, Duration.ofMillis(responses.getMinReportIntervalMs()).toNanos());
     for (int index = 0; index < reported.size(); index++) {
       Member member = reported.get(index);
       ReportSinkTaskResponse response = responses.getSinkTasks(index);
