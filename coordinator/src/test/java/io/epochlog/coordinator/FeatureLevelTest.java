@@ -1,7 +1,7 @@
 package io.epochlog.coordinator;
 
-import static io.epochlog.core.feature.FeatureLevel.V0_3;
-import static io.epochlog.core.feature.FeatureLevel.V0_4;
+import static io.epochlog.core.feature.FeatureLevel.LATEST;
+import static io.epochlog.core.feature.FeatureLevel.PREVIOUS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,40 +24,24 @@ import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FeatureLevelTest {
-  /** What a node of release 0.3.0 sends. */
-  private static final NodeVersion UNSET_VERSION = NodeVersion.getDefaultInstance();
+  private static final NodeVersion PREVIOUS_VERSION =
+      NodeVersions.createVersion("0.5.0", FeatureLevel.OLDEST, PREVIOUS);
 
-  private final ScriptedCoordinator coordinator = new ScriptedCoordinator(V0_3, sink -> sink);
+  private final ScriptedCoordinator coordinator = new ScriptedCoordinator(PREVIOUS, sink -> sink);
 
   @Test
   void newClusterStartsAtTheHighestLevelThatEveryCoordinatorSupports() {
-    assertThat(coordinator.getStatus().getFeatureLevel()).isEqualTo(V0_3.getNumber());
-    assertThat(new ScriptedCoordinator(V0_4, sink -> sink).getStatus().getFeatureLevel())
-        .isEqualTo(V0_4.getNumber());
+    assertThat(coordinator.getStatus().getFeatureLevel()).isEqualTo(PREVIOUS.getNumber());
     assertThat(new ScriptedCoordinator(job -> job).getStatus().getFeatureLevel())
-        .isEqualTo(FeatureLevel.LATEST.getNumber());
+        .isEqualTo(LATEST.getNumber());
   }
 
   @Test
-  void holdsASinkThatChecksKeyOrderUntilTheRaise() {
-    ScriptedCoordinator keyed =
-        new ScriptedCoordinator(V0_3, sink -> sink.addInputRequirements("KEY_ORDER"));
-    keyed.commitBlob(100);
-    assertThat(pollThroughEpoch(keyed)).isZero();
-    assertThat(keyed.getStatus().getJobs(0).getSinks(0).getLastError())
-        .contains("check of key order", "cluster finalize-upgrade");
-
-    keyed.getLog().setFollowerVersion(NodeVersions.CURRENT);
-    keyed.call(createRaise(V0_4.getNumber()));
-    keyed.runFor(Duration.ofMillis(300));
-
-    assertThat(pollThroughEpoch(keyed)).isPositive();
-  }
-
-  @Test
-  void acceptsQueryOnlyAfterTheRaiseAndKeepsItInSnapshots() throws IOException {
+  void keepsAQueryInSnapshots() throws IOException {
     coordinator.commitBlob(100);
     LogState log = coordinator.getState().getLogs().iterator().next();
     SinkSpec.Builder spec = log.getSinks().iterator().next().getSpec().toBuilder().setName("view");
@@ -75,9 +59,6 @@ class FeatureLevelTest {
         .setSinkId(sinkId)
         .setSpec(spec);
 
-    assertThatThrownBy(() -> coordinator.call(addition))
-        .hasMessageContaining("query of sink view requires feature level 0.4");
-    finalizeUpgrade();
     Request.Builder widening = Request.newBuilder();
     widening
         .getUpdateJobBuilder()
@@ -110,13 +91,44 @@ class FeatureLevelTest {
         .hasMessageContaining("sink view has another query than its replacement");
   }
 
-  private static long pollThroughEpoch(ScriptedCoordinator leader) {
-    Request.Builder poll = Request.newBuilder();
-    poll.getPollLogBuilder()
-        .setSinkTask(
-            ScriptedCoordinator.getSinkTaskId(
-                "worker-0", leader.getAssignments("worker-0").getReaders(0)));
-    return leader.call(poll).getPollLog().getThroughEpoch();
+  @ParameterizedTest
+  @EnumSource(names = {"V0_3", "V0_4"})
+  void runsNoJobOfAnOlderLevelUntilTheFinalization(FeatureLevel level) {
+    ScriptedCoordinator held = new ScriptedCoordinator(level, sink -> sink);
+    held.runFor(Duration.ofSeconds(5));
+    Request.Builder description = Request.newBuilder();
+    description.getDescribeLogBuilder().setJobName("job");
+
+    assertThat(held.getStatus().getFeatureLevel()).isEqualTo(level.getNumber());
+    assertThat(held.getJob().getGeneration()).isZero();
+    assertThat(held.getJob().getLastError()).contains("level " + level, "finalize-upgrade");
+    assertThat(held.getAssignments("worker-0").getWritersList()).isEmpty();
+    assertThat(held.getAssignments("worker-0").getReadersList()).isEmpty();
+    assertThatThrownBy(() -> held.call(description)).hasMessageContaining("finalize-upgrade");
+
+    held.getLog().setFollowerVersion(NodeVersions.CURRENT);
+    held.call(createRaise(LATEST.getNumber()));
+    held.runFor(Duration.ofMillis(300));
+    held.reportStart();
+    held.commitBlob(100);
+
+    assertThat(held.getJob().getSavedRows()).isPositive();
+    assertThat(held.getJob().getLastError()).isEmpty();
+  }
+
+  @Test
+  void refusesANodeOfAnOlderReleaseAtItsOwnLevel() {
+    ScriptedCoordinator held = new ScriptedCoordinator(FeatureLevel.V0_4, sink -> sink);
+    Request.Builder heartbeat =
+        Request.newBuilder()
+            .setBlobHeartbeat(
+                held.getHeartbeat("blob-0")
+                    .setNodeVersion(
+                        NodeVersions.createVersion(
+                            "0.4.0", FeatureLevel.OLDEST, FeatureLevel.V0_4)));
+
+    assertThatThrownBy(() -> held.call(heartbeat))
+        .hasMessageContaining("blob-0 runs release 0.4.0, which cannot run beside release 0.6.0");
   }
 
   @Test
@@ -124,27 +136,27 @@ class FeatureLevelTest {
     coordinator.getLog().setFollowerVersion(NodeVersions.CURRENT);
     coordinator.restartFromSnapshot();
     coordinator.runFor(Duration.ofSeconds(1));
-    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(V0_3);
+    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(PREVIOUS);
 
     finalizeUpgrade();
     coordinator.restartFromSnapshot();
 
-    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(V0_4);
+    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(LATEST);
   }
 
   @Test
   void raiseNamesTheNodesThatAreOutdatedOrDown() {
-    coordinator.setWorkerVersion("worker-0", UNSET_VERSION);
-    coordinator.getHeartbeat("blob-1").clearNodeVersion();
+    coordinator.setWorkerVersion("worker-0", PREVIOUS_VERSION);
+    coordinator.getHeartbeat("blob-1").setNodeVersion(PREVIOUS_VERSION);
     coordinator.stopNode("blob-2");
     coordinator.stopNode("worker-1");
     coordinator.runFor(Duration.ofSeconds(10));
 
-    assertThatThrownBy(() -> coordinator.call(createRaise(V0_4.getNumber())))
+    assertThatThrownBy(() -> coordinator.call(createRaise(LATEST.getNumber())))
         .hasMessageContaining(
-            "Upgrade these nodes: coordinator-1 (0.3.0), blob-1 (0.3.0), worker-0 (0.3.0). Start")
+            "Upgrade these nodes: coordinator-1 (0.5.0), blob-1 (0.5.0), worker-0 (0.5.0). Start")
         .hasMessageEndingWith(": blob-2, worker-1");
-    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(V0_3);
+    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(PREVIOUS);
   }
 
   @Test
@@ -153,20 +165,20 @@ class FeatureLevelTest {
 
     finalizeUpgrade();
 
-    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(V0_4);
+    assertThat(coordinator.getState().getFeatureLevel()).isEqualTo(LATEST);
   }
 
   @Test
   void raiseRestartsWritersAndSinkTasksOnce() {
     PollAssignmentsResponse before = coordinator.getAssignments("worker-0");
-    assertThat(before.getWriters(0).getFeatureLevel()).isEqualTo(V0_3.getNumber());
-    assertThat(before.getReaders(0).getFeatureLevel()).isEqualTo(V0_3.getNumber());
+    assertThat(before.getWriters(0).getFeatureLevel()).isEqualTo(PREVIOUS.getNumber());
+    assertThat(before.getReaders(0).getFeatureLevel()).isEqualTo(PREVIOUS.getNumber());
 
     finalizeUpgrade();
 
     PollAssignmentsResponse after = coordinator.getAssignments("worker-0");
-    assertThat(after.getWriters(0).getFeatureLevel()).isEqualTo(V0_4.getNumber());
-    assertThat(after.getReaders(0).getFeatureLevel()).isEqualTo(V0_4.getNumber());
+    assertThat(after.getWriters(0).getFeatureLevel()).isEqualTo(LATEST.getNumber());
+    assertThat(after.getReaders(0).getFeatureLevel()).isEqualTo(LATEST.getNumber());
     assertThat(after.getWriters(0).getStartPhase().getGeneration())
         .isGreaterThan(before.getWriters(0).getStartPhase().getGeneration());
     assertThat(after.getReaders(0).getStartPhase().getGeneration())
@@ -179,14 +191,15 @@ class FeatureLevelTest {
 
   @Test
   void raiseLeavesTheReadersOfAConsumerRunning() {
-    ScriptedCoordinator consumed = new ScriptedCoordinator(V0_4, sink -> sink.setConsumer(true));
+    ScriptedCoordinator consumed =
+        new ScriptedCoordinator(PREVIOUS, sink -> sink.setConsumer(true));
     SinkState consumer = consumed.getState().getJob("job").getSinks().iterator().next();
     long generation = consumer.getReaders().getGeneration().value();
 
     consumed.getLog().setFollowerVersion(NodeVersions.CURRENT);
-    consumed.call(createRaise(FeatureLevel.V0_5.getNumber()));
+    consumed.call(createRaise(LATEST.getNumber()));
 
-    assertThat(consumed.getState().getFeatureLevel()).isEqualTo(FeatureLevel.V0_5);
+    assertThat(consumed.getState().getFeatureLevel()).isEqualTo(LATEST);
     assertThat(consumer.getReaders().getGeneration().value()).isEqualTo(generation);
   }
 
@@ -196,38 +209,39 @@ class FeatureLevelTest {
 
     assertThatThrownBy(() -> coordinator.call(createOutdatedPoll()))
         .hasMessageContaining(
-            "worker-0 runs release 0.3.0, which does not support the cluster's feature level 0.4");
+            "worker-0 runs release 0.5.0, which does not support the cluster's feature level 0.6");
     assertThatThrownBy(
             () ->
                 coordinator.call(
                     Request.newBuilder()
-                        .setBlobHeartbeat(coordinator.getHeartbeat("blob-0").clearNodeVersion())))
-        .hasMessageContaining("blob-0 runs release 0.3.0");
+                        .setBlobHeartbeat(
+                            coordinator.getHeartbeat("blob-0").setNodeVersion(PREVIOUS_VERSION))))
+        .hasMessageContaining("blob-0 runs release 0.5.0");
     assertThat(coordinator.getStatus().getNodesList())
-        .anyMatch(node -> node.getError().startsWith("blob-0 runs release 0.3.0"));
+        .anyMatch(node -> node.getError().startsWith("blob-0 runs release 0.5.0"));
   }
 
   @Test
   void refusesTheHeldPollOfAWorkerThatIsDowngradedDuringTheRaise() {
     coordinator.getLog().setFollowerVersion(NodeVersions.CURRENT);
-    coordinator.sendRequest(createRaise(V0_4.getNumber()));
+    coordinator.sendRequest(createRaise(LATEST.getNumber()));
     CompletableFuture<Response> poll = coordinator.sendRequest(createOutdatedPoll());
     assertThat(poll).isNotDone();
 
     coordinator.runFor(Duration.ofSeconds(1));
 
-    assertThat(poll.exceptionNow()).hasMessageContaining("worker-0 runs release 0.3.0");
+    assertThat(poll.exceptionNow()).hasMessageContaining("worker-0 runs release 0.5.0");
   }
 
   @Test
   void refusesANewFeatureUntilTheRaise() {
-    assertThatThrownBy(() -> coordinator.getState().requireFeatureLevel(V0_4, "the command"))
+    assertThatThrownBy(() -> coordinator.getState().requireFeatureLevel(LATEST, "the command"))
         .hasMessageContainingAll(
-            "the command requires feature level 0.4", "cluster finalize-upgrade");
+            "the command requires feature level 0.6", "cluster finalize-upgrade");
 
     finalizeUpgrade();
 
-    coordinator.getState().requireFeatureLevel(V0_4, "the command");
+    coordinator.getState().requireFeatureLevel(LATEST, "the command");
   }
 
   @Test
@@ -245,7 +259,7 @@ class FeatureLevelTest {
 
   private void finalizeUpgrade() {
     coordinator.getLog().setFollowerVersion(NodeVersions.CURRENT);
-    coordinator.call(createRaise(V0_4.getNumber()));
+    coordinator.call(createRaise(LATEST.getNumber()));
     coordinator.runFor(Duration.ofMillis(300));
   }
 
@@ -254,6 +268,7 @@ class FeatureLevelTest {
         .setPollAssignments(
             PollAssignmentsRequest.newBuilder()
                 .setWorker(ScriptedCoordinator.getWorker("worker-0"))
+                .setNodeVersion(PREVIOUS_VERSION)
                 .setVersion(coordinator.getAssignments("worker-0").getVersion()));
   }
 

@@ -20,10 +20,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** At feature level 0.4, no command records whether a failover has followed a rewind. */
 class FormerPrimaryTest {
   private final ScriptedCoordinator coordinator =
-      new ScriptedCoordinator(FeatureLevel.V0_4, sink -> sink.setMaxConnections(1));
+      new ScriptedCoordinator(FeatureLevel.PREVIOUS, sink -> sink.setMaxConnections(1));
 
   @BeforeEach
   void claimPrimary() {
@@ -39,7 +38,7 @@ class FormerPrimaryTest {
     if (isFinalized) {
       coordinator.getLog().setFollowerVersion(NodeVersions.CURRENT);
       Request.Builder raise = Request.newBuilder();
-      raise.getRaiseFeatureLevelBuilder().setFeatureLevel(FeatureLevel.V0_5.getNumber());
+      raise.getRaiseFeatureLevelBuilder().setFeatureLevel(FeatureLevel.LATEST.getNumber());
       coordinator.call(raise);
     }
     if (hasNewLeader) {

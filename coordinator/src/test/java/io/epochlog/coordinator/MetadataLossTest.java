@@ -1,6 +1,5 @@
 package io.epochlog.coordinator;
 
-import static io.epochlog.testing.ExpectedFailure.assertFailsWith;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,9 +85,8 @@ class MetadataLossTest {
   @Test
   void acceptsALossOnlyAfterTheFinalization() {
     ScriptedCoordinator unfinalized = new ScriptedCoordinator(FeatureLevel.V0_4, sink -> sink);
-    List<Replica> replicas = unfinalized.commitBlob(100).getReplicasList();
-    unfinalized.getHeartbeat(replicas.get(0).getNodeId()).setHighestBlobId(999);
-    unfinalized.stopNode(replicas.get(1).getNodeId());
+    unfinalized.getHeartbeat("blob-0").setHighestBlobId(999);
+    unfinalized.stopNode("blob-1");
     unfinalized.getLog().acceptLoss();
     unfinalized.runFor(Duration.ofSeconds(15));
     assertThat(unfinalized.getJob().getLastError()).contains("holds blob 999", "finalize-upgrade");
@@ -287,25 +285,17 @@ class MetadataLossTest {
 
   @Test
   void noticesALostCommandAfterTheLogIndexIsOvertaken() throws IOException {
-    assertThat(overtakeLogIndex(FeatureLevel.V0_5, /* isLost= */ false)).isEmpty();
-    assertThat(overtakeLogIndex(FeatureLevel.V0_5, /* isLost= */ true))
-        .contains("knows of log entry");
-  }
-
-  @Test
-  void noticesALostCommandBeforeTheFinalization() throws IOException {
-    String evidence = overtakeLogIndex(FeatureLevel.V0_4, /* isLost= */ true);
-
-    assertFailsWith("evidence", () -> assertThat(evidence).as("evidence").isNotEmpty());
+    assertThat(overtakeLogIndex(/* isLost= */ false)).isEmpty();
+    assertThat(overtakeLogIndex(/* isLost= */ true)).contains("knows of log entry");
   }
 
   /**
    * Returns the evidence of a loss after several terms without blob nodes. The command stands for a
    * staged segment, whose checkpoint an application may have stored.
    */
-  private static String overtakeLogIndex(FeatureLevel level, boolean isLost) throws IOException {
-    ScriptedCoordinator current = new ScriptedCoordinator(level, sink -> sink);
-    ScriptedCoordinator restored = new ScriptedCoordinator(level, sink -> sink);
+  private static String overtakeLogIndex(boolean isLost) throws IOException {
+    ScriptedCoordinator current = new ScriptedCoordinator(job -> job);
+    ScriptedCoordinator restored = new ScriptedCoordinator(job -> job);
     current.commitBlob(100);
     restored.commitBlob(100);
     Request.Builder update = Request.newBuilder();

@@ -24,7 +24,7 @@ class RetentionRestartTest {
   private ScriptedCoordinator coordinator = createCoordinator(FeatureLevel.LATEST);
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"V0_5", "V0_6"})
   void retainsTheRowForAWholeRetentionAfterTheLateCommit(FeatureLevel level) {
     coordinator = createCoordinator(level);
     assertThat(claimVnodes(/* holdsRow= */ false).getStopReason()).contains("sink rewind");
@@ -35,17 +35,6 @@ class RetentionRestartTest {
 
   @Test
   void keepsTheRestartThroughASnapshotAndAChangeOfLeader() throws IOException {
-    claimVnodes(/* holdsRow= */ false);
-    claimVnodes(/* holdsRow= */ true);
-
-    coordinator.restartFromSnapshot();
-
-    assertRowIsRetainedForAMinute();
-  }
-
-  @Test
-  void keepsTheRestartThroughAChangeOfLeaderAtLevel03() throws IOException {
-    coordinator = createCoordinator(FeatureLevel.V0_3);
     claimVnodes(/* holdsRow= */ false);
     claimVnodes(/* holdsRow= */ true);
 

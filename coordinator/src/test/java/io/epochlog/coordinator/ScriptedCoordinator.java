@@ -2,8 +2,11 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommandBatch;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.core.feature.FeatureLevel;
@@ -169,24 +172,33 @@ final class ScriptedCoordinator {
             .setCheckpointIntervalMs(1000)
             .setBacklogCapBytes(1 << 30)
             .setSource(SourceSpec.getDefaultInstance());
-    call(
-        Request.newBuilder()
-            .setSubmitJob(
-                SubmitJobRequest.newBuilder()
-                    .setLogId(LOG_ID)
-                    .setJob(customizeJob.apply(job))
-                    .addAllSplitIds(List.of("a", "b", "c", "d"))
-                    .addSinks(
-                        NewSink.newBuilder()
-                            .setSinkId(SINK_ID)
-                            .setSpec(
-                                customizeSink.apply(
-                                    SinkSpec.newBuilder()
-                                        .setName("sink")
-                                        .setShardCount(1)
-                                        .setMaxConnections(4))))));
+    SubmitJobRequest.Builder submission =
+        SubmitJobRequest.newBuilder()
+            .setLogId(LOG_ID)
+            .setJob(customizeJob.apply(job))
+            .addAllSplitIds(List.of("a", "b", "c", "d"))
+            .addSinks(
+                NewSink.newBuilder()
+                    .setSinkId(SINK_ID)
+                    .setSpec(
+                        customizeSink.apply(
+                            SinkSpec.newBuilder()
+                                .setName("sink")
+                                .setShardCount(1)
+                                .setMaxConnections(4))));
+    if (level.canRunJobs()) {
+      call(Request.newBuilder().setSubmitJob(submission));
+    } else {
+      // Only a leader of an earlier release accepts the request.
+      log.appendCommand(
+          CommandBatch.newBuilder()
+              .setFormatVersion(MetadataStateMachine.COMMAND_FORMAT_VERSION)
+              .addCommands(Command.newBuilder().setSubmitJob(submission))
+              .build()
+              .toByteArray());
+    }
     runFor(Duration.ofMillis(200));
-    if (getJob().getSpec().hasSource()) {
+    if (level.canRunJobs() && getJob().getSpec().hasSource()) {
       reportStart();
     }
   }

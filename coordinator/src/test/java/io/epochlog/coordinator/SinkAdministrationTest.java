@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.sink.SinkClaims;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ClaimReport;
@@ -102,20 +101,6 @@ class SinkAdministrationTest {
 
     assertThat(hasClaims(0)).isTrue();
     assertThat(hasClaims(1)).isTrue();
-  }
-
-  @Test
-  void withdrawsTheFlagsOfARewindBeforeTheFinalization() {
-    coordinator =
-        new ScriptedCoordinator(
-            FeatureLevel.V0_4, sink -> sink.setShardCount(2).setMaxConnections(1));
-    claimShards();
-    List.of("worker-0", "worker-1").forEach(coordinator::stopNode);
-
-    rewindSink(/* trustsTarget= */ true);
-    coordinator.runFor(Duration.ofSeconds(20));
-
-    assertFailsWith("claims", () -> assertThat(hasClaims(1)).as("claims").isTrue());
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.BlobPlacement;
@@ -44,20 +43,6 @@ class WriterAdoptionTest {
     WriterAssignment assignment = coordinator.getAssignments("worker-0").getWriters(0);
     assertThat(assignment.getAdopted()).isTrue();
     assertThat(assignment.getSplitsList()).isEmpty();
-  }
-
-  @Test
-  void restartsTheWritersAndKeepsTheReadersBeforeTheUpgradeIsFinalized() {
-    ScriptedCoordinator mixed = new ScriptedCoordinator(FeatureLevel.V0_3, sink -> sink);
-    mixed.commitBlob(100);
-    ReportPhaseRequest.Builder stale = mixed.awaitBarrier("worker-0");
-    mixed.restartLeadership();
-    mixed.runFor(Duration.ofMillis(400));
-
-    assertThat(mixed.sendReport(stale)).isNotEmpty();
-    assertThat(mixed.getJob().getGeneration()).isEqualTo(2);
-    assertThat(mixed.getJob().getSinks(0).getGeneration()).isEqualTo(1);
-    assertThat(mixed.getAssignments("worker-0").getWriters(0).getNextSequencesList()).contains(1L);
   }
 
   @Test

@@ -2,8 +2,6 @@ package io.epochlog.jobs;
 
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.client.connector.SourceFactory;
-import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.jobfile.StoredJob;
@@ -12,16 +10,10 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
-import io.epochlog.rpc.proto.NewSink;
-import io.epochlog.rpc.proto.SinkSpec;
-import java.util.List;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Checks a change against one version of the job catalog, and applies it only to that version. */
 public final class CatalogTransaction {
-  private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
 
   private final AdminClient admin;
   private final GetJobCatalogResponse catalog;
@@ -73,29 +65,10 @@ public final class CatalogTransaction {
     change
         .setExpectedVersion(catalog.getVersion())
         .setCheckedCommandCount(catalog.getCommandCount());
-    boolean defersAdoption =
-        change.getAdoption().getSerializedSize() > 0
-            && !FeatureLevel.fromNumber(catalog.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4);
-    if (defersAdoption) {
-      listNewSinks(change).forEach(sink -> sink.setPendingAdoption(change.getAdoption()));
+    FeatureLevel level = FeatureLevel.fromNumber(catalog.getFeatureLevel());
+    if (!level.canRunJobs()) {
+      throw new CommandException(level.describeHeldJobs());
     }
     admin.changeJob(change.build(), wait);
-    if (defersAdoption && listNewSinks(change).isEmpty()) {
-      NOTICES.info(
-          "Feature level 0.3 stores {} and {} only for new sinks. If the sink stops after 'epochlog cluster finalize-upgrade', pass the option to 'epochlog sink adopt'.",
-          SharingRules.REPLAY_OPTION,
-          SharingRules.ROWS_MOVED_OPTION);
-    }
-  }
-
-  private static List<SinkSpec.Builder> listNewSinks(ChangeJobRequest.Builder change) {
-    return switch (change.getChangeCase()) {
-      case SUBMIT_JOB ->
-          change.getSubmitJobBuilder().getSinksBuilderList().stream()
-              .map(NewSink.Builder::getSpecBuilder)
-              .toList();
-      case ADD_SINK -> List.of(change.getAddSinkBuilder().getSinkBuilder().getSpecBuilder());
-      default -> List.of();
-    };
   }
 }

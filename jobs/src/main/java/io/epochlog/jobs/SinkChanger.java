@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.ReplayGuard.SharedTarget;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.common.Polling;
@@ -103,9 +102,6 @@ record SinkChanger(
   /** Adds {@code adoption} to the statements of a sink, and keeps its options. */
   static void adoptTable(
       AdminClient admin, String jobName, String sinkName, TableAdoption adoption) {
-    if (!admin.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      throw new CommandException(FeatureLevel.V0_4.describeRequirement("sink adopt"));
-    }
     CatalogTransaction.runTransaction(
         admin,
         transaction -> {

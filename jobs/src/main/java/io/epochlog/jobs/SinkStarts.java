@@ -2,7 +2,6 @@ package io.epochlog.jobs;
 
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.client.admin.EpochPoints;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
@@ -18,8 +17,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** Resolves the position at which a new sink of {@code jobName} starts. */
-public record SinkStarts(
-    Supplier<AdminClient> inspectorFactory, Supplier<FeatureLevel> featureLevel, String jobName) {
+public record SinkStarts(Supplier<AdminClient> inspectorFactory, String jobName) {
   private static final String SINK_PREFIX = "sink:";
   private static final String EPOCH_PREFIX = "epoch:";
 
@@ -106,10 +104,6 @@ public record SinkStarts(
 
   private SinkAddition.Builder resolveEpoch(ToLongFunction<AdminClient> epochFinder) {
     try (AdminClient inspector = inspectorFactory.get()) {
-      if (!featureLevel.get().isAtLeast(FeatureLevel.V0_4)) {
-        throw new CommandException(
-            FeatureLevel.V0_4.describeRequirement("a start at a time or an epoch"));
-      }
       long epoch = epochFinder.applyAsLong(inspector);
       JobStatus job = inspector.getDetailedJobStatus(jobName);
       if (epoch > job.getCommittedEpoch() + 1) {

@@ -1,9 +1,7 @@
 package io.epochlog.rpc;
 
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.SinkSpec;
-import java.util.Optional;
 
 /** Derives from the replicated specs what keeps the rows of each key in order for a sink. */
 public final class KeyOrderChecks {
@@ -32,15 +30,6 @@ public final class KeyOrderChecks {
     boolean isPlacementChecked =
         job.hasSource() ? job.getSource().getChecksKeyPlacement() : !job.getHasUnprovenKeyMapping();
     return isPlacementChecked || requiresFixedVnodes(sink) ? Check.SOURCE : Check.SINK;
-  }
-
-  /** Returns why {@code sink} gets no rows at {@code level}, if it gets none. */
-  public static Optional<String> findHoldReason(JobSpec job, SinkSpec sink, FeatureLevel level) {
-    return !level.isAtLeast(FeatureLevel.V0_4) && selectCheck(job, sink) == Check.SINK
-        ? Optional.of(
-            FeatureLevel.V0_4.describeRequirement(
-                "the log holds this sink's rows, because its check of key order"))
-        : Optional.empty();
   }
 
   /** Returns whether {@code sink} was stored with the input requirement {@code KEY_ORDER}. */

@@ -7,7 +7,7 @@ import io.epochlog.rpc.proto.NodeVersion;
 public final class NodeVersions {
   /** The version of this process. */
   public static final NodeVersion CURRENT =
-      createVersion("0.6.0", FeatureLevel.OLDEST, FeatureLevel.LATEST);
+      createVersion("0.6.0", FeatureLevel.PREVIOUS, FeatureLevel.LATEST);
 
   /** The only release that passes the handshake and advertises no version. */
   private static final NodeVersion UNADVERTISED =

@@ -1,6 +1,5 @@
 package io.epochlog.simulation;
 
-import io.epochlog.core.feature.FeatureLevel;
 import java.util.Locale;
 
 /**
@@ -22,8 +21,6 @@ enum Scenario {
   RESTORES(FaultModel.RESTORES, false),
   UPGRADE(FaultModel.UPGRADE, false),
   EXTERNAL_UPGRADE(FaultModel.UPGRADE, true),
-  UPGRADE_FROM_0_4(FaultModel.UPGRADE, false),
-  EXTERNAL_UPGRADE_FROM_0_4(FaultModel.UPGRADE, true),
   KEY_ORDER(FaultModel.KEY_ORDER, false),
   ORDER_BARRIERS(FaultModel.ORDER_BARRIERS, false),
   CONSUMER(FaultModel.CONSUMER, false),
@@ -74,13 +71,6 @@ enum Scenario {
 
   boolean hasExternalCheckpoints() {
     return hasExternalCheckpoints;
-  }
-
-  /** Returns the level at which a scenario with {@link FaultModel#UPGRADE} starts. */
-  FeatureLevel getPreviousLevel() {
-    return this == UPGRADE_FROM_0_4 || this == EXTERNAL_UPGRADE_FROM_0_4
-        ? FeatureLevel.V0_4
-        : FeatureLevel.V0_3;
   }
 
   /** Salts {@code seed}, so that it draws other random numbers in each scenario. */

@@ -137,10 +137,7 @@ final class Simulation {
       world.addObserver(new SinksKnowWhatOrdersKeys(world));
     }
     recovery = new RecoveryCheck(world, cluster, admin, output);
-    upgradeFaults =
-        model == FaultModel.UPGRADE
-            ? new UpgradeFaults(world, cluster, admin, scenario.getPreviousLevel())
-            : null;
+    upgradeFaults = model == FaultModel.UPGRADE ? new UpgradeFaults(world, cluster, admin) : null;
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
     workerFaults =
         hasWorkerFaults ? new WorkerFaults(seed, hasWorkerShortage, world, cluster, admin) : null;

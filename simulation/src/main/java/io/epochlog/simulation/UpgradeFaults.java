@@ -21,16 +21,15 @@ final class UpgradeFaults {
   private boolean ended;
 
   /** Installs the previous release, before any host has started. */
-  UpgradeFaults(
-      World world, SimulatedCluster cluster, Administrator admin, FeatureLevel previousLevel) {
+  UpgradeFaults(World world, SimulatedCluster cluster, Administrator admin) {
     this.world = world;
     this.admin = admin;
     releases = world.getReleases();
     hosts =
         ImmutableList.copyOf(
             Iterables.concat(cluster.coordinators, cluster.blobNodes, cluster.workers));
-    releases.setPreviousLevel(previousLevel);
-    hosts.forEach(host -> releases.installRelease(host.getName(), previousLevel));
+
+    hosts.forEach(host -> releases.installRelease(host.getName(), FeatureLevel.PREVIOUS));
     releases.setCoordinatorIds(cluster.coordinators.stream().map(SimulatedHost::getName).toList());
     world.addObserver(new ActorsFollowTheFeatureLevel(world));
   }
@@ -75,7 +74,7 @@ final class UpgradeFaults {
     requestFinalization();
     // A coordinator of the previous release would exit at the command that has raised the level.
     if (!(host instanceof CoordinatorHost && isFinalized())) {
-      installRelease(host, releases.getPreviousLevel());
+      installRelease(host, FeatureLevel.PREVIOUS);
     }
     return () -> installRelease(host, FeatureLevel.LATEST);
   }

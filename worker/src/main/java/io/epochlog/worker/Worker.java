@@ -204,6 +204,14 @@ public final class Worker {
   }
 
   private void applyAssignments(PollAssignmentsResponse assignments) {
+    // Every later leader refuses this worker instead.
+    if (assignments.getWritersList().stream().anyMatch(writer -> writer.getFeatureLevel() == 0)
+        || assignments.getReadersList().stream()
+            .anyMatch(reader -> reader.getFeatureLevel() == 0)) {
+      LOG.error(
+          "The leader runs release 0.3.0, so this worker runs no job; upgrade the coordinators");
+      return;
+    }
     actorCount =
         assignments.getWritersList().stream().mapToInt(WriterAssignment::getActorsCount).sum()
             + assignments.getReadersList().stream()

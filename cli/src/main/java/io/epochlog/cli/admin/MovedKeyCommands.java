@@ -6,7 +6,6 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.LogId;
 import io.epochlog.jobs.CatalogTransaction;
 import io.epochlog.jobs.common.CommandException;
@@ -21,9 +20,6 @@ record MovedKeyCommands(JobStatus job, String sinkName, KeyOrderCheckingSink sin
   /** Looks the sink up, and refuses one that cannot stop at a moved key. */
   static MovedKeyCommands createForSink(
       AdminClient admin, ConnectorRegistry connectors, String jobName, String sinkName) {
-    if (!connectors.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      throw new CommandException(FeatureLevel.V0_4.describeRequirement("the check of key order"));
-    }
     JobStatus job = admin.getJobStatus(jobName);
     String name = JobStatuses.selectSink(job, sinkName).getName();
     StoredJob stored = CatalogTransaction.runTransaction(admin, catalog -> catalog.getJob(jobName));

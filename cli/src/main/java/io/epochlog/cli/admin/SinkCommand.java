@@ -139,11 +139,8 @@ public final class SinkCommand extends AdminCommand {
             : parseOption(
                 "--from",
                 position == null ? "backlog" : position,
-                new SinkStarts(
-                        this::createInspectorClient,
-                        () -> queryCluster(AdminClient::getFeatureLevel),
-                        jobName)
-                    ::resolveStart);
+                new SinkStarts(this::createInspectorClient, jobName)::resolveStart);
+
     RetentionWait wait = createRetentionWait(timeout);
     try {
       printLine(

@@ -1,12 +1,10 @@
 package io.epochlog.client.consumer;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkFactory;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.util.Set;
 
@@ -22,9 +20,6 @@ public final class ConsumerSinkFactory implements SinkFactory {
 
   @Override
   public Sink createSink(ConnectorOptions options, Schema schema) {
-    if (!options.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      throw new InvalidOptionException("type", FeatureLevel.V0_4.describeRequirement("a consumer"));
-    }
     return new Sink() {
       @Override
       public int getMaxConnections() {

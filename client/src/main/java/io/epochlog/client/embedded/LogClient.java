@@ -3,6 +3,7 @@ package io.epochlog.client.embedded;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.encryption.LogKeys;
 import io.epochlog.core.block.BlockKey;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.BlockingCalls;
@@ -92,6 +93,10 @@ public final class LogClient implements AutoCloseable {
             .setDescribeLog(DescribeLogRequest.newBuilder().setJobName(jobName))
             .build();
     log = sendRequest(describeLog.toBuilder()).getDescribeLog();
+    FeatureLevel level = FeatureLevel.fromNumber(log.getFeatureLevel());
+    if (!level.canRunJobs()) {
+      throw new RpcException(ErrorCode.FAILED_PRECONDITION, level.describeHeldJobs());
+    }
     schema = Schemas.fromMessage(log.getJob().getSchema());
     sinkRequirements =
         new SinkRequirements(log, () -> sendRequest(describeLog.toBuilder()).getDescribeLog());

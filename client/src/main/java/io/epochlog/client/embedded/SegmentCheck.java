@@ -2,7 +2,6 @@ package io.epochlog.client.embedded;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
@@ -96,11 +95,6 @@ final class SegmentCheck {
    * update.
    */
   boolean checkSegment() {
-    if (!hasHashedVnodes && requirements.requiresKeyOrder() && !requirements.recordsKeyMappings()) {
-      throw new IllegalStateException(
-          FeatureLevel.V0_4.describeRequirement(
-              "checking the key order of vnodes that are not those of LogClient.createVnodeMapper()"));
-    }
     checkState(
         openUpdates.isEmpty() || !requirements.fetchRequiresPairedUpdates(),
         "the writer of vnodes %s has an UPDATE_BEFORE without a later row of its key, so a segment here would make an upsert sink delete that key; write its UPDATE_AFTER before the segment. To remove a key, also the old key of a key change, restore the last checkpoint and write DELETE instead of UPDATE_BEFORE",

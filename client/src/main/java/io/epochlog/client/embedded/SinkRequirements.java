@@ -1,6 +1,5 @@
 package io.epochlog.client.embedded;
 
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.DescribeLogResponse;
 import io.epochlog.rpc.proto.JobSpec;
@@ -35,16 +34,12 @@ public final class SinkRequirements {
 
   /** Returns whether every sink that needs key order stops at a key with two vnodes. */
   public boolean canSinksCheckKeyOrder() {
-    return recordsKeyMappings() && !log.getRequiresFixedVnodes();
+    return !log.getRequiresFixedVnodes();
   }
 
   /** Returns whether the log knows the key mapping of all its rows, and so can refuse another. */
   boolean isKeyMappingKnown() {
-    return recordsKeyMappings() && !log.getHasUnrecordedKeyMapping();
-  }
-
-  boolean recordsKeyMappings() {
-    return FeatureLevel.fromNumber(log.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4);
+    return !log.getHasUnrecordedKeyMapping();
   }
 
   /** Returns whether a sink deletes the key of an {@code UPDATE_BEFORE} that ends its commit. */

@@ -3,7 +3,6 @@ package io.epochlog.client.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -27,7 +26,6 @@ class SegmentCheckTest {
   private static final VnodeRange ALL_VNODES = new VnodeRange(0, 8);
   private static final DescribeLogResponse WITH_UPSERT_SINK =
       DescribeLogResponse.newBuilder()
-          .setFeatureLevel(FeatureLevel.V0_4.getNumber())
           .setRequiresKeyOrder(true)
           .setRequiresPairedUpdates(true)
           .build();
@@ -101,18 +99,6 @@ class SegmentCheckTest {
     check.addRows(createRow(Operation.INSERT, 1, vnode), /* hasCallerVnodes= */ true);
 
     assertThat(check.hasHashedVnodes()).isFalse();
-  }
-
-  @Test
-  void ownMappingIsRefusedUntilTheSinksCanCheckIt() {
-    DescribeLogResponse log = WITH_UPSERT_SINK.toBuilder().clearFeatureLevel().build();
-    requirements = new SinkRequirements(log, () -> log);
-    openWriters(2);
-
-    writeRow(Operation.INSERT, 0);
-    writeRow(Operation.INSERT, 2);
-
-    assertThatThrownBy(this::stageCuts).hasMessageContaining("finalize-upgrade");
   }
 
   @Test

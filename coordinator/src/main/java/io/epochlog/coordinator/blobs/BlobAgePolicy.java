@@ -2,7 +2,6 @@ package io.epochlog.coordinator.blobs;
 
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.core.feature.FeatureLevel;
 import java.time.Duration;
 
 /**
@@ -66,9 +65,6 @@ final class BlobAgePolicy {
   }
 
   private Duration computeAge(long writerCount) {
-    if (!state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      return MIN_AGE;
-    }
     return Duration.ofSeconds(
         Math.clamp(
             TARGET_OUTAGE.toSeconds() * writerCount / Math.max(1, maxBlobCount),

@@ -12,7 +12,6 @@ import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.AllocateBlobsResponse;
 import io.epochlog.rpc.proto.BlobConstraint;
@@ -225,10 +224,7 @@ public final class BlobService {
         request.getConstraintsCount(),
         MAX_BLOBS_PER_REQUEST);
     List<ReplicaSet> replicaSets = reserveReplicas(request.getConstraintsList());
-    List<Long> abandonedIds =
-        term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_5)
-            ? request.getAbandonedBlobIdsList()
-            : List.of();
+    List<Long> abandonedIds = request.getAbandonedBlobIdsList();
     if (replicaSets.isEmpty() && abandonedIds.isEmpty()) {
       return CompletableFuture.completedFuture(AllocateBlobsResponse.getDefaultInstance());
     }

@@ -8,7 +8,6 @@ import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
@@ -185,9 +184,7 @@ final class DegradedBlobs {
           nodes.getReportedLength(nodeId, blob.getBlobId()) - blob.getCommittedLength();
       byteCount += Math.max(0, excessBytes);
       // A blob without committed bytes is about to be deleted.
-      if (excessBytes > 0
-          && blob.getCommittedLength() > 0
-          && term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+      if (excessBytes > 0 && blob.getCommittedLength() > 0) {
         requireNonNull(nodes.findSession(nodeId)).requestTruncation(blob);
       }
     }

@@ -26,6 +26,7 @@ import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -140,6 +141,9 @@ final class ClusterController {
 
   /** A change of the usable nodes concerns every job at once. */
   private void advanceJobs(boolean isForced) {
+    if (!term.getState().getFeatureLevel().canRunJobs()) {
+      return;
+    }
     UsableNodes previous = usableNodes;
     usableNodes =
         new UsableNodes(workers.getAvailableWorkers(), blobs.getNodes().getUnusableNodeIds());
@@ -287,7 +291,9 @@ final class ClusterController {
   private PollAssignmentsResponse.Builder listAssignments(PollAssignmentsRequest poll) {
     List<WriterAssignment> writers = new ArrayList<>();
     List<AssignmentPager.Reader> readers = new ArrayList<>();
-    for (LogState log : term.getState().getLogs()) {
+    Collection<LogState> logs =
+        term.getState().getFeatureLevel().canRunJobs() ? term.getState().getLogs() : List.of();
+    for (LogState log : logs) {
       writers.addAll(getJob(log).getWriters().listAssignments(poll.getWorker()));
       readers.addAll(getJob(log).listReaders(poll.getWorker()));
     }

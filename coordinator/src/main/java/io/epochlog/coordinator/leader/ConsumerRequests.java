@@ -7,20 +7,15 @@ import io.epochlog.coordinator.read.ReaderController;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
-import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.DescribeConsumerRequest;
 import io.epochlog.rpc.proto.DescribeConsumerResponse;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.OpenReaderRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -49,14 +44,6 @@ record ConsumerRequests(Term term, Function<SinkTaskId, ReaderController> reader
 
   /** An unknown job or sink is left to the state machine. */
   void checkCommand(Request request) {
-    ChangeJobRequest change = request.getChangeJob();
-    List<NewSink> addedSinks =
-        new ArrayList<>(List.of(request.getAddSink().getSink(), change.getAddSink().getSink()));
-    addedSinks.addAll(request.getSubmitJob().getSinksList());
-    addedSinks.addAll(change.getSubmitJob().getSinksList());
-    if (addedSinks.stream().anyMatch(sink -> sink.getSpec().getConsumer())) {
-      term.getState().requireFeatureLevel(FeatureLevel.V0_4, "a consumer");
-    }
     RewindSinkRequest rewind = request.getRewindSink();
     require(
         !isConsumer(rewind.getJobName(), rewind.getSinkName()),

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.leader;
 
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.NodeVersions;
@@ -9,6 +10,7 @@ import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.NodeVersion;
+import io.epochlog.rpc.proto.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +38,18 @@ final class FeatureLevelController {
   /** Refuses a worker or a blob node that cannot run at the cluster's level. */
   void requireSupport(String nodeId, NodeVersion advertised) {
     NodeVersion version = NodeVersions.resolveVersion(advertised);
-    if (!NodeVersions.supportsLevel(version, term.getState().getFeatureLevel())) {
+    if (!isSupported(version)) {
       throw new RpcException(ErrorCode.FAILED_PRECONDITION, describeRefusal(nodeId, version));
+    }
+  }
+
+  /** Below the lowest level that runs jobs, refuses every request that would advance one. */
+  void checkRequest(Request request) {
+    FeatureLevel level = term.getState().getFeatureLevel();
+    if (!level.canRunJobs()
+        && !term.getState().getMetadataId().isEmpty()
+        && !MetadataLossGate.SERVED_WHILE_JOBS_ARE_HELD.contains(request.getBodyCase())) {
+      throw MetadataLossGate.createRefusal(request, level.describeHeldJobs());
     }
   }
 
@@ -48,7 +60,7 @@ final class FeatureLevelController {
       return node;
     }
     NodeStatus.Builder status = node.toBuilder().setVersion(version);
-    if (!NodeVersions.supportsLevel(version, term.getState().getFeatureLevel())) {
+    if (!isSupported(version)) {
       status.setError(describeRefusal(node.getId(), version));
     }
     return status.build();
@@ -104,7 +116,17 @@ final class FeatureLevelController {
         String.join(". ", steps));
   }
 
+  /** A cluster whose jobs are held still admits the nodes that its finalization needs. */
+  private boolean isSupported(NodeVersion version) {
+    return NodeVersions.supportsLevel(
+        version, Comparators.max(term.getState().getFeatureLevel(), FeatureLevel.PREVIOUS));
+  }
+
   private String describeRefusal(String nodeId, NodeVersion version) {
+    if (!term.getState().getFeatureLevel().canRunJobs()) {
+      return "%s runs release %s, which cannot run beside release %s; install that release on it"
+          .formatted(nodeId, version.getRelease(), NodeVersions.CURRENT.getRelease());
+    }
     return "%s runs release %s, which does not support the cluster's feature level %s; install release %s on it"
         .formatted(
             nodeId,

@@ -4,7 +4,6 @@ import static io.epochlog.coordinator.state.Refusals.require;
 
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.sink.SinkState;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.ChangeJobRequest;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -21,7 +20,7 @@ import java.util.stream.Stream;
 record FileScanCheck(ClusterState state) {
   void checkChange(ChangeJobRequest change) {
     // Each later command line sets the adoption of these changes, even an empty one.
-    if (change.hasAdoption() || !state.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
+    if (change.hasAdoption()) {
       return;
     }
     if (change.getSubmitJob().getSplitIdsCount() > 1) {

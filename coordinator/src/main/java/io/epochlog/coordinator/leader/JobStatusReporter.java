@@ -8,6 +8,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.CheckpointRecord;
@@ -61,6 +62,10 @@ final class JobStatusReporter {
     }
     if (workers.getAvailableWorkers().isEmpty() && !isFinished()) {
       status.setLastError("no worker is up; start one");
+    }
+    FeatureLevel level = term.getState().getFeatureLevel();
+    if (!level.canRunJobs() && !blobs.hasMetadataLoss()) {
+      status.setLastError(level.describeHeldJobs());
     }
     SequencedCollection<CheckpointRecord> history = log.getHistory().getRecordsAfter(new Epoch(0));
     if (!history.isEmpty()) {
@@ -166,10 +171,6 @@ final class JobStatusReporter {
   private void describeKeyOrderCheck(SinkSpec sink, SinkStatus.Builder status) {
     status.setKeyOrderCheck(
         KeyOrderChecks.selectCheck(log.getSpec(), sink).name().toLowerCase(Locale.ROOT));
-    if (status.getBacklogRows() > 0 && !status.getState().equals("paused")) {
-      KeyOrderChecks.findHoldReason(log.getSpec(), sink, term.getState().getFeatureLevel())
-          .ifPresent(reason -> status.setState("stopped").setLastError(reason));
-    }
   }
 
   /** Past the end of the history, the age of the oldest waiting blob stands in for the epoch's. */

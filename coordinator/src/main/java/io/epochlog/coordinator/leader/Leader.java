@@ -19,7 +19,6 @@ import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.write.WriteProtocol;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.RpcException;
@@ -115,6 +114,7 @@ public final class Leader {
   }
 
   private CompletableFuture<Response.Builder> dispatchRequest(Request request) {
+    cluster.getFeatureLevels().checkRequest(request);
     variableNames.checkRequest(request);
     new MetadataQuota(term).checkRequest(request);
     Response.Builder response = Response.newBuilder();
@@ -204,11 +204,6 @@ public final class Leader {
     new ConsumerRequests(term, this::getReaders).checkCommand(request);
     new QueryCheck(term.getState()).checkRequest(request);
     new FileScanCheck(term.getState()).checkChange(request.getChangeJob());
-    if (request.getSubmitJob().getJob().hasEncryption()
-        || request.getChangeJob().getSubmitJob().getJob().hasEncryption()
-        || request.getChangeJob().getUpdateJob().hasEncryption()) {
-      term.getState().requireFeatureLevel(FeatureLevel.V0_4, "encryption_key_file");
-    }
     Command.Builder command = Command.newBuilder().setIdentity(request.getCommandIdentity());
     return switch (request.getBodyCase()) {
       case SUBMIT_JOB -> runCommand(command.setSubmitJob(request.getSubmitJob()));

@@ -15,7 +15,7 @@ import java.util.function.Function;
  */
 record MetadataLossGate(BlobService blobs) {
   /** The operator needs these to inspect the cluster, and to prepare the acceptance of the loss. */
-  private static final Set<Request.BodyCase> SERVED_DURING_LOSS =
+  static final Set<Request.BodyCase> SERVED_WHILE_JOBS_ARE_HELD =
       EnumSet.of(
           Request.BodyCase.PROBE_LEADER,
           Request.BodyCase.PING_LEADER,
@@ -48,7 +48,7 @@ record MetadataLossGate(BlobService blobs) {
     Request.BodyCase kind = request.getBodyCase();
     boolean isHeld =
         blobs.hasMetadataLoss()
-            ? !SERVED_DURING_LOSS.contains(kind)
+            ? !SERVED_WHILE_JOBS_ARE_HELD.contains(kind)
             : !blobs.isMetadataVerified() && NEEDING_VERIFICATION.contains(kind);
     if (!isHeld) {
       return handler.apply(request);
@@ -59,18 +59,22 @@ record MetadataLossGate(BlobService blobs) {
             isVerified ->
                 isVerified
                     ? handler.apply(request)
-                    : CompletableFuture.failedFuture(createRefusal(request)));
+                    : CompletableFuture.failedFuture(createRefusal(request, describeHold())));
   }
 
   /**
    * An administrator's command fails at once. Other callers retry until their timeout, and {@code
    * OVERLOADED} keeps them from searching for another leader.
    */
-  private RpcException createRefusal(Request request) {
+  static RpcException createRefusal(Request request, String message) {
     return new RpcException(
         request.hasCommandIdentity() ? ErrorCode.FAILED_PRECONDITION : ErrorCode.OVERLOADED,
-        blobs.hasMetadataLoss()
-            ? blobs.getNodes().getPlacementError()
-            : "the leader has heard from no blob node, so it cannot rule out lost checkpoints; start the blob nodes");
+        message);
+  }
+
+  private String describeHold() {
+    return blobs.hasMetadataLoss()
+        ? blobs.getNodes().getPlacementError()
+        : "the leader has heard from no blob node, so it cannot rule out lost checkpoints; start the blob nodes";
   }
 }

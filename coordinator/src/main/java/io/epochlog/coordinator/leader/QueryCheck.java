@@ -3,7 +3,6 @@ package io.epochlog.coordinator.leader;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.RpcException;
@@ -104,7 +103,7 @@ record QueryCheck(ClusterState state) {
     if (!sink.getConnector().hasQuery()) {
       return;
     }
-    state.requireFeatureLevel(FeatureLevel.V0_4, "the query of sink " + sink.getName());
+
     try {
       QueryPlans.getOutputSchema(job, sink.getConnector());
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

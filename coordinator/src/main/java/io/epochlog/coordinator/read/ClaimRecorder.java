@@ -9,13 +9,11 @@ import io.epochlog.coordinator.state.sink.ClaimReview;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,12 +26,6 @@ final class ClaimRecorder {
   private final CommandQueue commands;
   private final RetentionController retention;
 
-  /**
-   * For each shard, the last rewind that a failover may have followed. Below feature level 0.5 the
-   * state does not record that, so a new leader assumes it of the rewind that it inherits.
-   */
-  private final long[] overtakenRewindNumbers;
-
   ClaimRecorder(
       Term term,
       LogState log,
@@ -45,8 +37,6 @@ final class ClaimRecorder {
     this.sink = sink;
     this.commands = commands;
     this.retention = retention;
-    overtakenRewindNumbers = new long[sink.getSpec().getShardCount()];
-    Arrays.fill(overtakenRewindNumbers, sink.getClaims().getRewindCount());
   }
 
   /** Returns the verdict on a claim, and fails if {@code vnodes} get another owner meanwhile. */
@@ -93,11 +83,7 @@ final class ClaimRecorder {
     if (!sink.getReaders().isOwner(generation.value(), vnodes)) {
       throw Term.createStaleCallerError(generation.value(), sink.getReaders().getGeneration());
     }
-    boolean mayFollowPromotion =
-        !term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_5)
-            && overtakenRewindNumbers[sink.getClaims().findShardIndex(vnodes)]
-                == sink.getClaims().getRewindCount();
-    return new ClaimReview(log, sink, vnodes, claim, mayFollowPromotion);
+    return new ClaimReview(log, sink, vnodes, claim);
   }
 
   private CompletableFuture<ClaimVerdict> recordClaim(
@@ -105,23 +91,14 @@ final class ClaimRecorder {
     if (!review.changesState(term.getState().getFeatureLevel())) {
       return completedFuture(review.getVerdict());
     }
-    if (review.isFailover()) {
-      // A later rewind that is applied first ends the generation, and so fences this claim.
-      overtakenRewindNumbers[sink.getClaims().findShardIndex(vnodes)] =
-          sink.getClaims().getRewindCount();
-    }
     RecordClaim.Builder command =
         RecordClaim.newBuilder()
             .setLogId(log.getId().toString())
             .setSinkId(sink.getId().toString())
             .setGeneration(generation.value())
             .setVnodes(VnodeRanges.toMessage(vnodes))
-            .setClaim(claim);
-    if (term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      command.setRetentionTimeMs(retention.measureTimeMillis());
-    } else if (review.restartsRetention()) {
-      retention.suspendConfirmations();
-    }
+            .setClaim(claim)
+            .setRetentionTimeMs(retention.measureTimeMillis());
     return commands
         .submitCommand(Command.newBuilder().setRecordClaim(command))
         .thenApply(

@@ -14,10 +14,8 @@ import io.epochlog.coordinator.state.blob.LogBlobs;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
@@ -176,14 +174,10 @@ public final class LogLocator {
         .build();
   }
 
-  /** A worker of an earlier release would deliver a held sink's rows unchecked. */
   private long getLastReadableEpoch(SinkState sink, PollLogRequest poll) {
-    FeatureLevel level = term.getState().getFeatureLevel();
-    return KeyOrderChecks.findHoldReason(log.getSpec(), sink.getSpec(), level).isPresent()
-        ? 0
-        : Math.max(
-            OrderBarriers.getLastReadableEpoch(log, sink),
-            Math.min(poll.getSkippedEpoch(), log.getCommittedEpoch().value()));
+    return Math.max(
+        OrderBarriers.getLastReadableEpoch(log, sink),
+        Math.min(poll.getSkippedEpoch(), log.getCommittedEpoch().value()));
   }
 
   private SinkState getSink(PollLogRequest poll) {

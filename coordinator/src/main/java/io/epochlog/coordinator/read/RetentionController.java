@@ -9,7 +9,6 @@ import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
@@ -50,8 +49,6 @@ final class RetentionController {
   /** The time of the clock once the last submitted step is applied. */
   private long submittedTimeMillis;
 
-  private long suspensionEndMillis;
-
   /**
    * Creates a controller.
    *
@@ -66,10 +63,6 @@ final class RetentionController {
     lastStepActiveNanos = term.getActiveNanos();
     if (!sink.getSpec().getConsumer() && sink.getRetention().hasUnconfirmedRows()) {
       uncheckedVnodes.set(0, log.getAllVnodes().end());
-    }
-    if (!term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
-        && sink.getRetention().getRetainedRowCount() > 0) {
-      suspendConfirmations();
     }
   }
 
@@ -138,16 +131,6 @@ final class RetentionController {
         + measureElapsedMillis();
   }
 
-  /**
-   * Replicates no confirmation for the guaranteed retention. This replaces the restart of the
-   * retention below feature level 0.4, which cannot replicate it. A new leader cannot tell whether
-   * its predecessor had suspended them, so it starts with a suspension.
-   */
-  void suspendConfirmations() {
-    suspensionEndMillis =
-        measureTimeMillis() + Retention.getGuaranteedDuration(log.getSpec()).toMillis();
-  }
-
   /** Takes a step if one is due. Called on each tick. */
   void advanceState() {
     if (sink.getRetention().getRetainedRowCount() == 0) {
@@ -192,13 +175,10 @@ final class RetentionController {
         .setGeneration(sink.getReaders().getGeneration().value())
         .setElapsedMs(measureElapsedMillis());
     confirmedTimesMillis.forEach(
-        (vnodes, timeMillis) -> {
-          if (timeMillis >= suspensionEndMillis) {
+        (vnodes, timeMillis) ->
             step.addConfirmationsBuilder()
                 .setVnodes(VnodeRanges.toMessage(vnodes))
-                .setTimeMs(timeMillis);
-          }
-        });
+                .setTimeMs(timeMillis));
     submittedTimeMillis = sink.getRetention().getTimeMillis() + step.getElapsedMs();
     lastStepActiveNanos = term.getActiveNanos();
     commandInFlight = true;

@@ -6,7 +6,6 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,8 +39,7 @@ final class RewindFlagWithdrawal {
     int shardCount = sink.getSpec().getShardCount();
     if (shardCount == 1
         || isCommandInFlight
-        || !sink.getClaims().isRewindRequested(log.getAllVnodes())
-        || !term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_5)) {
+        || !sink.getClaims().isRewindRequested(log.getAllVnodes())) {
       return;
     }
     long rewindNumber = sink.getClaims().getRewindCount();

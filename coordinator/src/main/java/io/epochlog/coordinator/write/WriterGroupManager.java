@@ -8,7 +8,6 @@ import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
-import io.epochlog.core.feature.FeatureLevel;
 import java.util.concurrent.CompletableFuture;
 
 /** Decides which workers run the writers of one log, and replicates each new generation. */
@@ -41,7 +40,7 @@ final class WriterGroupManager {
   boolean canAdoptWriters() {
     Plan plan = log.getWriters().getPlan();
     long generation = log.getWriters().getGeneration().value();
-    return term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_4)
+    return term.getState().getFeatureLevel().canRunJobs()
         && plan.getGroupsCount() > 0
         && coversSplitsAndColumns(plan)
         && log.getHistory()

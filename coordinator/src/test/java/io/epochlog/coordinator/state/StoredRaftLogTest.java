@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * means that a change of the state machine does not check {@link ClusterState#getFeatureLevel}.
  */
 @ParameterizedClass
-@CsvSource({"3, 31", "4, 32"})
+@CsvSource({"3, 31", "4, 32", "5, 34"})
 class StoredRaftLogTest {
   private final List<StoredRaftLog> storedLogs;
   private final int commandKindCount;

@@ -15,8 +15,11 @@ public enum FeatureLevel {
   /** The level of release 0.6.0. */
   V0_6(6, "0.6");
 
-  /** The lowest level at which this release can run. */
+  /** The lowest level whose stored data this release opens. */
   public static final FeatureLevel OLDEST = V0_3;
+
+  /** The lowest level at which this release runs jobs, and beside nodes of an earlier release. */
+  public static final FeatureLevel PREVIOUS = V0_5;
 
   /** The level of a new cluster. */
   public static final FeatureLevel LATEST = V0_6;
@@ -51,6 +54,17 @@ public enum FeatureLevel {
   /** Returns whether this level includes the features of {@code required}. */
   public boolean isAtLeast(FeatureLevel required) {
     return number >= required.number;
+  }
+
+  /** Returns whether this release runs jobs in a cluster of this level. */
+  public boolean canRunJobs() {
+    return isAtLeast(PREVIOUS);
+  }
+
+  /** Returns the error message for a job in a cluster of this level, which cannot run it. */
+  public String describeHeldJobs() {
+    return "the cluster is at feature level %s, at which release %s.0 runs no job; start every node with that release, and run 'epochlog cluster finalize-upgrade'"
+        .formatted(this, LATEST);
   }
 
   /**

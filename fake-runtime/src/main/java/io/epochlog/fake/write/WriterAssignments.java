@@ -1,5 +1,6 @@
 package io.epochlog.fake.write;
 
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
@@ -30,7 +31,9 @@ public final class WriterAssignments {
       long generation, long firstEpoch, int actorCount) {
     VnodeRange vnodes = new VnodeRange(0, actorCount * VNODES_PER_ACTOR);
     WriterAssignment.Builder assignment =
-        WriterAssignment.newBuilder().setVnodes(VnodeRanges.toMessage(vnodes));
+        WriterAssignment.newBuilder()
+            .setVnodes(VnodeRanges.toMessage(vnodes))
+            .setFeatureLevel(FeatureLevel.LATEST.getNumber());
     assignment
         .getStartPhaseBuilder()
         .setLogId(new UUID(1, 1).toString())

@@ -2,7 +2,6 @@ package io.epochlog.jobs.jobfile;
 
 import io.epochlog.client.encryption.KeyFileException;
 import io.epochlog.client.encryption.LogKeys;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobSpec;
@@ -17,8 +16,7 @@ final class EncryptionEntry {
   /**
    * Returns the settings that {@code root} asks for. They keep the key that {@code current} has.
    */
-  static Optional<JobEncryption> parseEncryption(
-      YamlValue root, JobSpec current, FeatureLevel level) {
+  static Optional<JobEncryption> parseEncryption(YamlValue root, JobSpec current) {
     Optional<YamlValue> field = root.findField(KEY);
     if (field.isEmpty()) {
       if (current.hasEncryption()) {
@@ -27,9 +25,6 @@ final class EncryptionEntry {
                 .formatted(KEY, current.getEncryption().getKeyFile()));
       }
       return Optional.empty();
-    }
-    if (!level.isAtLeast(FeatureLevel.V0_4)) {
-      throw field.get().createError(FeatureLevel.V0_4.describeRequirement("encryption"));
     }
     String keyFile = root.getBaseDirectory().resolve(field.get().getText()).normalize().toString();
     try {

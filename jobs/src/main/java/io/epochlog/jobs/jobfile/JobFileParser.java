@@ -41,8 +41,7 @@ public final class JobFileParser {
   public SubmitJobRequest parseJobFile(Path file) {
     YamlValue root = YamlValue.readFile(file);
     JobSpec.Builder job = parseSettings(root);
-    EncryptionEntry.parseEncryption(root, job.build(), connectors.getFeatureLevel())
-        .ifPresent(job::setEncryption);
+    EncryptionEntry.parseEncryption(root, job.build()).ifPresent(job::setEncryption);
     if (SourceEntry.isExternal(root)) {
       job.setSchema(Schemas.toMessage(SchemaParser.parseSchema(root.getField("schema"))));
       return createRequest(

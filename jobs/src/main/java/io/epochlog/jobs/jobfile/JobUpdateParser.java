@@ -147,8 +147,7 @@ public final class JobUpdateParser {
 
   private void compareEncryption() {
     JobSpec current = stored.getSpec();
-    EncryptionEntry.parseEncryption(root, current, connectors.getFeatureLevel())
-        .ifPresent(job::setEncryption);
+    EncryptionEntry.parseEncryption(root, current).ifPresent(job::setEncryption);
     if (!job.getEncryption().equals(current.getEncryption())) {
       update.setEncryption(job.getEncryption());
       changes.add(

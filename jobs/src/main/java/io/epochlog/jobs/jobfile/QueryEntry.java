@@ -7,7 +7,6 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Sink;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.jobs.query.QueryPlanner;
@@ -44,9 +43,6 @@ record QueryEntry(YamlValue entry) {
     Optional<YamlValue> query = entry.findField(QUERY_KEY);
     if (query.isEmpty()) {
       return options;
-    }
-    if (!options.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      throw query.get().createError(FeatureLevel.V0_4.describeRequirement("a query"));
     }
     boolean acceptsRetractions =
         !job.hasSource()

@@ -8,7 +8,6 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceFactory;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.rpc.Schemas;
@@ -121,10 +120,7 @@ record SourceEntry(ConnectorSection section, SourceFactory factory) {
         options, Sets.union(acceptedKeys, Sets.union(SourceFactory.COMMON_KEYS, Set.of("type"))));
     return SourceSpec.newBuilder()
         .setConnector(options.toSpec())
-        // A worker of an earlier release does not check.
-        .setChecksKeyPlacement(
-            source.checksKeyPlacement()
-                && section.getOptions().getFeatureLevel().isAtLeast(FeatureLevel.V0_4))
+        .setChecksKeyPlacement(source.checksKeyPlacement())
         .setRowsPerSecond(source.isSelfPaced() ? 0 : section.parseRowRate())
         .build();
   }

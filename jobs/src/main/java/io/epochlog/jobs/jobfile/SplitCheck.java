@@ -5,7 +5,6 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.Source;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.Schemas;
@@ -33,8 +32,7 @@ record SplitCheck(
 
   /** Checks the splits of a job with a sink that identifies a split by its vnodes. */
   void checkSplitCount() throws IOException {
-    boolean hasSinkCheck = connectors.getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
-    int maxSplitCount = hasSinkCheck ? countDistinguishableSplits() : 1;
+    int maxSplitCount = countDistinguishableSplits();
     if (splitIds.size() <= maxSplitCount
         || sinks.stream().noneMatch(sink -> checksKeyOrder(job, sink.spec()))) {
       return;
@@ -52,10 +50,8 @@ record SplitCheck(
     if (!source.isPartitionedByKey()) {
       throw new InvalidOptionException(
           OPTION,
-          hasSinkCheck
-              ? "a sink can check key order in at most %d splits of this job, which has %d vnodes, but the source has %d splits; submit the job with more vnodes, or give the sink a version_column"
-                  .formatted(maxSplitCount, job.getVnodeCount(), splitIds.size())
-              : FeatureLevel.V0_4.describeRequirement("the check of key order in these splits"));
+          "a sink can check key order in at most %d splits of this job, which has %d vnodes, but the source has %d splits; submit the job with more vnodes, or give the sink a version_column"
+              .formatted(maxSplitCount, job.getVnodeCount(), splitIds.size()));
     }
     Optional<String> conflict = source.findSharedKey(splitIds);
     if (conflict.isPresent()) {

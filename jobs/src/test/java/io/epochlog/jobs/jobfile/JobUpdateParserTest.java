@@ -12,7 +12,6 @@ import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.common.YamlValue;
@@ -72,17 +71,6 @@ class JobUpdateParserTest {
 
     assertThatThrownBy(() -> updateJob(job, 3, "upsert"))
         .hasMessageContaining("change the sink first");
-  }
-
-  @Test
-  void refusesSplitsThatNoSinkChecksBelowItsFeatureLevel() throws IOException {
-    StoredJob job = submitJob(2, 4, "upsert");
-    connectors = connectors.withFeatureLevel(FeatureLevel.V0_3);
-    submitJob(1, 1, "upsert");
-    updateJob(submitJob(2, 2, "append"), 4, "append");
-
-    assertThatThrownBy(() -> updateJob(job, 4, "upsert")).hasMessageContaining("finalize-upgrade");
-    assertThatThrownBy(() -> submitJob(2, 2, "upsert")).hasMessageContaining("finalize-upgrade");
   }
 
   private StoredJob submitJob(int partitionCount, int discoveredCount, String mode)

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorRegistry;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.io.IOException;
@@ -67,13 +66,6 @@ class QueryEntryTest {
     assertRefusal(POSTGRES + "retractions: ignore, " + FILTER, "requires a query with GROUP BY");
     assertRefusal(
         POSTGRES.replace("postgres,", "digest,") + GROUPS, "not supported by sink type digest");
-  }
-
-  @Test
-  void refusesQueryBeforeTheUpgradeIsFinalized() {
-    connectors = connectors.withFeatureLevel(FeatureLevel.V0_3);
-
-    assertRefusal(POSTGRES + FILTER, "cluster finalize-upgrade");
   }
 
   private void assertRefusal(String sink, String expectedMessage) {

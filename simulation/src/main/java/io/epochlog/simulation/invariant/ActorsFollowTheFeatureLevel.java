@@ -48,7 +48,7 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
   public void observeAppliedCommand(Command command) {
     switch (command.getBodyCase()) {
       case RAISE_FEATURE_LEVEL -> {
-        if (FeatureLevel.fromNumber(command.getRaiseFeatureLevel()) != getPreviousLevel()) {
+        if (FeatureLevel.fromNumber(command.getRaiseFeatureLevel()) != FeatureLevel.PREVIOUS) {
           checkFinalization();
         }
       }
@@ -71,10 +71,6 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
     require(nodeIds.isEmpty(), "the level has risen before the upgrade of %s", nodeIds);
   }
 
-  private FeatureLevel getPreviousLevel() {
-    return world.getReleases().getPreviousLevel();
-  }
-
   private boolean isRegistered(String nodeId) {
     return nodeId.startsWith("coordinator-")
         || world.getMetadata().getWorkers().containsKey(nodeId)
@@ -82,7 +78,7 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
   }
 
   private void checkAssignment(WorkerIdentity worker, PhaseId startPhase, int levelNumber) {
-    if (FeatureLevel.fromNumber(levelNumber) == getPreviousLevel()) {
+    if (FeatureLevel.fromNumber(levelNumber) == FeatureLevel.PREVIOUS) {
       previousLevelGenerations.add(identifyGeneration(startPhase));
     } else {
       require(
@@ -95,7 +91,7 @@ public final class ActorsFollowTheFeatureLevel extends Invariant {
 
   private void checkGeneration(GenerationId generation) {
     require(
-        world.getMetadata().getFeatureLevel() == getPreviousLevel()
+        world.getMetadata().getFeatureLevel() == FeatureLevel.PREVIOUS
             || !previousLevelGenerations.contains(generation),
         "%s has started at the previous level, and is still active",
         generation);

@@ -2,7 +2,6 @@ package io.epochlog.simulation.invariant;
 
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.state.external.ExternalLog;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
 import io.epochlog.simulation.model.SimulatedJob;
@@ -14,7 +13,6 @@ import java.util.stream.IntStream;
  * While a stored checkpoint is not committed, no other run can continue from its predecessor.
  */
 public final class CommitsMatchEngineCheckpoints extends Invariant {
-  private boolean hasRecordedAllLocations = true;
 
   /** Creates the invariant. */
   public CommitsMatchEngineCheckpoints(World world) {
@@ -25,9 +23,8 @@ public final class CommitsMatchEngineCheckpoints extends Invariant {
   public void observeAppliedCommand(Command command) {
     if (command.hasPrepareCheckpoint()) {
       SimulatedJob job = world.getJob(command.getPrepareCheckpoint().getLogId());
-      hasRecordedAllLocations &= world.getMetadata().getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
       require(
-          !hasRecordedAllLocations || !hasUncommittedSavedRows(job) || isOtherRunRefused(job),
+          !hasUncommittedSavedRows(job) || isOtherRunRefused(job),
           "another run can replace the stored checkpoint after epoch %d",
           job.getLog().getCommittedEpoch().value());
     }

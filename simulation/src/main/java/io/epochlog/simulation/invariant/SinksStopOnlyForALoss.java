@@ -8,7 +8,6 @@ import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.coordinator.proto.WithdrawRewindFlags;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.VnodeRanges;
@@ -234,7 +233,7 @@ public final class SinksStopOnlyForALoss extends Invariant {
     if (rewind.getRewindNumber() <= rewindNumbersBySinkId.getOrDefault(sinkId, 0L)) {
       // The request may precede a restore that its sender has not seen, so it must have no effect.
       require(
-          !isFirstCopy || !world.getMetadata().getFeatureLevel().isAtLeast(FeatureLevel.V0_4),
+          !isFirstCopy,
           "rewind %d of %s was overtaken, and has succeeded without an effect",
           rewind.getRewindNumber(),
           rewind.getSinkName());

@@ -18,6 +18,10 @@ import java.util.TreeSet;
  * of that release.
  */
 public final class NodeReleases {
+  private static final NodeVersion PREVIOUS_VERSION =
+      NodeVersions.createVersion(
+          FeatureLevel.PREVIOUS + ".0", FeatureLevel.OLDEST, FeatureLevel.PREVIOUS);
+
   private record ProcessId(String nodeId, long incarnation) {}
 
   private final Set<String> previousReleaseNodeIds = new HashSet<>();
@@ -25,16 +29,6 @@ public final class NodeReleases {
   private final Set<String> installedNodeIds = new HashSet<>();
   private final Map<ProcessId, Boolean> isPreviousByProcess = new HashMap<>();
   private List<String> coordinatorIds = List.of();
-  private FeatureLevel previousLevel = FeatureLevel.OLDEST;
-
-  /** Returns the highest level of the previous release. */
-  public FeatureLevel getPreviousLevel() {
-    return previousLevel;
-  }
-
-  public void setPreviousLevel(FeatureLevel previousLevel) {
-    this.previousLevel = previousLevel;
-  }
 
   /**
    * Installs the release whose highest level is {@code maxLevel}, and returns whether that is a
@@ -78,7 +72,7 @@ public final class NodeReleases {
             request.getPollAssignments().getWorker().getIncarnation())) {
       return request.toBuilder()
           .setPollAssignments(
-              request.getPollAssignments().toBuilder().setNodeVersion(getPreviousVersion()))
+              request.getPollAssignments().toBuilder().setNodeVersion(PREVIOUS_VERSION))
           .build();
     }
     if (request.hasBlobHeartbeat()
@@ -86,22 +80,13 @@ public final class NodeReleases {
             request.getBlobHeartbeat().getNode().getNodeId(),
             request.getBlobHeartbeat().getIncarnation())) {
       return request.toBuilder()
-          .setBlobHeartbeat(
-              request.getBlobHeartbeat().toBuilder().setNodeVersion(getPreviousVersion()))
+          .setBlobHeartbeat(request.getBlobHeartbeat().toBuilder().setNodeVersion(PREVIOUS_VERSION))
           .build();
     }
     return request;
   }
 
-  /** Release 0.3.0 advertises no version. */
-  private NodeVersion getPreviousVersion() {
-    return previousLevel == FeatureLevel.V0_3
-        ? NodeVersion.getDefaultInstance()
-        : NodeVersions.createVersion(previousLevel + ".0", FeatureLevel.OLDEST, previousLevel);
-  }
-
   List<NodeStatus> describeCoordinators() {
-    NodeVersion previous = NodeVersions.resolveVersion(getPreviousVersion());
     return coordinatorIds.stream()
         .map(
             nodeId ->
@@ -111,7 +96,9 @@ public final class NodeReleases {
                     .setState("up")
                     .setHealth("healthy")
                     .setVersion(
-                        isPreviousReleaseInstalled(nodeId) ? previous : NodeVersions.CURRENT)
+                        isPreviousReleaseInstalled(nodeId)
+                            ? PREVIOUS_VERSION
+                            : NodeVersions.CURRENT)
                     .build())
         .toList();
   }

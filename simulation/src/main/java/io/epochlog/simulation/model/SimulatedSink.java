@@ -6,7 +6,6 @@ import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.simulation.model.SimulatedStore.StoredProgress;
@@ -87,8 +86,7 @@ public final class SimulatedSink {
     replicas = new StoreReplicas(world, this);
     comparesCommitCounts = world.getDraws().drawChance(0.5);
     shardCount = world.getDraws().drawChance(0.2) ? Math.min(2, job.getVnodeCount()) : 1;
-    boolean mayHaveQuery =
-        !isCoordinated() && world.getMetadata().getFeatureLevel().isAtLeast(FeatureLevel.V0_4);
+    boolean mayHaveQuery = !isCoordinated();
     // Half of the random ids select a query.
     SimulatedQuery candidate = combinesRows() ? SimulatedQuery.GROUPED : SimulatedQuery.FILTERED;
     query = mayHaveQuery && (id.hashCode() & 4) == 0 ? candidate : SimulatedQuery.NONE;

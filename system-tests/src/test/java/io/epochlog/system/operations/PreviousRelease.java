@@ -9,13 +9,13 @@ import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 
-/** Runs the programs of an earlier release on the local cluster in {@code clusterDirectory}. */
+/** Runs the programs of the previous release on the local cluster in {@code clusterDirectory}. */
 record PreviousRelease(Path releaseDirectory, Path clusterDirectory) {
   /** Builds the release, unless an earlier build is cached. */
-  static PreviousRelease buildRelease(String version, Path clusterDirectory) {
+  static PreviousRelease buildRelease(Path clusterDirectory) {
     String script = Programs.CHECKOUT.resolve("system-tests/build-previous-release").toString();
     return new PreviousRelease(
-        Path.of(runProcess(new ProcessBuilder(script, version)).strip()), clusterDirectory);
+        Path.of(runProcess(new ProcessBuilder(script)).strip()), clusterDirectory);
   }
 
   /** Runs a command that must succeed, and returns its output. */

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * a backlog, and an embedded writer of that release runs throughout.
  */
 class RollingUpgradeIT {
+  private static final String PREVIOUS_VERSION = FeatureLevel.PREVIOUS + ".0";
   private static final String EMBEDDED_JOB =
       """
       name: embedded
@@ -48,28 +49,17 @@ class RollingUpgradeIT {
 
   @AutoClose private final PostgresServer postgres = PostgresServer.startNew();
 
-  /** Without TLS, because a writer of 0.3.0 closes if a coordinator dies within a handshake. */
   @RegisterExtension
   final TestCluster cluster =
       new TestCluster(
           TestCluster.createMinimalLayout(2)
               .setNodeCount(Role.COORDINATOR, 3)
-              .setNodeCount(Role.BLOB, 4)
-              .setPlaintext(true));
+              .setNodeCount(Role.BLOB, 4));
 
   private final List<Process> childProcesses = new ArrayList<>();
   private PreviousRelease previous;
 
   RollingUpgradeIT() throws IOException {}
-
-  /** Returns the highest level of the release from which the cluster is upgraded. */
-  FeatureLevel getPreviousLevel() {
-    return FeatureLevel.V0_4;
-  }
-
-  private String getPreviousVersion() {
-    return getPreviousLevel() + ".0";
-  }
 
   @BeforeEach
   void replaceTheClusterWithOneOfThePreviousRelease() throws IOException {
@@ -79,9 +69,7 @@ class RollingUpgradeIT {
         MoreFiles.deleteRecursively(node.getDataDirectory());
       }
     }
-    previous =
-        PreviousRelease.buildRelease(
-            getPreviousVersion(), cluster.getCluster().getClientConfigFile().getParent());
+    previous = PreviousRelease.buildRelease(cluster.getCluster().getClientConfigFile().getParent());
     previous.runCommand("cluster", "up", "--dir", previous.clusterDirectory().toString());
   }
 
@@ -107,13 +95,13 @@ class RollingUpgradeIT {
         Files.writeString(directory.resolve("embedded.yaml"), EMBEDDED_JOB).toString());
     Process embeddedWriter = previous.startEmbeddedWriter();
     childProcesses.add(embeddedWriter);
-    assertFinalizationIsRefused("runs release " + getPreviousVersion());
+    assertFinalizationIsRefused("runs release " + PREVIOUS_VERSION);
 
     killALeaderOfEachRelease();
     upgradeNodes(Role.COORDINATOR);
     upgradeNodes(Role.BLOB);
     assertFinalizationIsRefused(
-        "Upgrade these nodes: worker-0 (%1$s), worker-1 (%1$s)".formatted(getPreviousVersion()));
+        "Upgrade these nodes: worker-0 (%1$s), worker-1 (%1$s)".formatted(PREVIOUS_VERSION));
     upgradeNodes(Role.WORKER);
 
     for (LocalNode node : cluster.getCluster().getNodes().reversed()) {
@@ -126,7 +114,7 @@ class RollingUpgradeIT {
     for (Role role : List.of(Role.COORDINATOR, Role.BLOB, Role.WORKER)) {
       upgradeNodes(role);
     }
-    assertThat(cluster.getAdmin().getFeatureLevel()).isEqualTo(getPreviousLevel());
+    assertThat(cluster.getAdmin().getFeatureLevel()).isEqualTo(FeatureLevel.PREVIOUS);
     cluster.runCommand("cluster", "finalize-upgrade");
     assertThat(cluster.runCommand("status")).contains("0.6.0 on 9/9 nodes; feature level 0.6");
     waitForProgress();
@@ -168,7 +156,7 @@ class RollingUpgradeIT {
       node.stopProcess();
       previous.startNode(nodeId);
       String refusal =
-          "%s runs release %s, which does not support".formatted(nodeId, getPreviousVersion());
+          "%s runs release %s, which does not support".formatted(nodeId, PREVIOUS_VERSION);
       await()
           .atMost(Duration.ofMinutes(1))
           .untilAsserted(() -> assertThat(node.getLogFile()).content().contains(refusal));
@@ -183,7 +171,7 @@ class RollingUpgradeIT {
     assertThat(childProcesses.getLast().waitFor(2, TimeUnit.MINUTES)).isTrue();
     assertThat(logFile)
         .content()
-        .containsAnyOf("upgrade this coordinator", "snapshot has format version 5");
+        .containsAnyOf("upgrade this coordinator", "snapshot has format version 6");
     upgradeNode(coordinator);
     waitForProgress();
   }

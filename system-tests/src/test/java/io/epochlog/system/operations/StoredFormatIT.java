@@ -28,7 +28,7 @@ class StoredFormatIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void drainsAClusterOfFormatVersion(int version) throws IOException, SQLException {
     StoredCluster.copyFiles(Path.of("stored-formats/version-" + version), directory);
     try (LocalCluster cluster = StoredCluster.startCluster(directory);
@@ -38,6 +38,10 @@ class StoredFormatIT {
       assertThat(stored.getBacklogRows()).isPositive();
       assertThat(stored.getSavedRows()).isLessThan(StoredCluster.ROW_COUNT);
 
+      if (!admin.getFeatureLevel().canRunJobs()) {
+        assertThat(stored.getLastError()).contains("finalize-upgrade");
+        admin.finalizeUpgrade();
+      }
       StoredCluster.submitJob(admin, directory, "expected", 1_000_000);
       for (String command :
           List.of(

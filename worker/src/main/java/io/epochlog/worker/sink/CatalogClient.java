@@ -5,7 +5,6 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.stream.ReaderContext;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.FormerTable;
 import io.epochlog.rpc.proto.GetJobCatalogRequest;
 import io.epochlog.rpc.proto.GetJobCatalogResponse;
@@ -39,9 +38,6 @@ record CatalogClient(ReaderContext context, ReaderAssignment assignment)
 
   @Override
   public List<FormerTable> listFormerTables(SinkClaim claim) throws SinkException {
-    if (!FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_5)) {
-      return List.of();
-    }
     GetJobCatalogRequest.Builder request = GetJobCatalogRequest.newBuilder();
     request
         .getFormerTablesBuilder()

@@ -5,13 +5,10 @@ import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
-import io.epochlog.client.stream.SinkTaskFailure;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.KeyOrderChecks.Check;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkSpec;
-import java.util.Optional;
 
 /** Creates the connections of a sink task, with the check of key order that its job selects. */
 final class KeyOrderConnector {
@@ -28,18 +25,12 @@ final class KeyOrderConnector {
         assignment.getSink().toBuilder()
             .addAllInputRequirements(sink.getInputRequirements().stream().map(Enum::name).toList())
             .build();
-    FeatureLevel level = FeatureLevel.fromNumber(assignment.getFeatureLevel());
-    Optional<String> holdReason = KeyOrderChecks.findHoldReason(assignment.getJob(), spec, level);
-    if (holdReason.isPresent()) {
-      throw SinkTaskFailure.createStopped(holdReason.get());
-    }
     Check check = KeyOrderChecks.selectCheck(assignment.getJob(), spec);
     return check == Check.SINK || check == Check.VERSION
         ? checkingSink.createCheckingConnection(claim, () -> createRule(task))
         : sink.createConnection(claim);
   }
 
-  /** A leader of release 0.3.0 sends the barriers only in the assignment. */
   private static KeyOrderRule createRule(SinkTask task) {
     ReaderAssignment assignment = task.assignment();
     return new KeyOrderRule(

@@ -8,7 +8,6 @@ import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.client.stream.StreamRange;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.ClaimReport;
@@ -204,17 +203,10 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .addAllObservedCheckpoints(sinkTask.log().getObservedCheckpoints().listCheckpoints())
             .setProgress(committer.measureProgress());
     rateLimiter.measureDemand().ifPresent(report::setDemandedRowsPerSecond);
-    boolean hasCurrentLevel =
-        FeatureLevel.fromNumber(sinkTask.assignment().getFeatureLevel())
-            .isAtLeast(FeatureLevel.V0_4);
-    if (hasCurrentLevel) {
-      sink.getUsage().completeReport(report);
-    }
+    sink.getUsage().completeReport(report);
     if (state instanceof AwaitingVerdict awaiting) {
       report.setClaim(awaiting.claim());
-      if (hasCurrentLevel) {
-        report.setAcknowledgedEpochSum(acknowledgedEpochSum);
-      }
+      report.setAcknowledgedEpochSum(acknowledgedEpochSum);
     }
     if (committedPoints != null
         && committedPoints.getEpochsList().stream().mapToLong(Long::longValue).sum()

@@ -29,7 +29,7 @@ class StoredSavepointIT {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
+  @ValueSource(ints = {1, 2, 3, 4, 5})
   void deliversTheBacklogAndTheStagedRowsOfFormatVersion(int version) throws Exception {
     FileUtils.copyDirectory(new File("stored-formats/version-" + version), directory.toFile());
     try (LocalCluster cluster = StoredFlinkJob.startCluster(directory);
@@ -40,6 +40,9 @@ class StoredSavepointIT {
           .isEqualTo(StoredFlinkJob.SAVED_COUNT - StoredFlinkJob.DELIVERED_COUNT);
       assertThat(stored.getStagedRows()).isPositive();
 
+      if (!admin.getFeatureLevel().canRunJobs()) {
+        admin.finalizeUpgrade();
+      }
       String savepoint = directory.resolve("savepoint").toUri().toString();
       StoredFlinkJob.startFlinkJob(directory, savepoint, Long.MAX_VALUE, 3)
           .getJobExecutionResult()

@@ -34,7 +34,7 @@ public final class ClaimReview {
   private final VnodeRange vnodes;
   private final ClaimReport claim;
   private final FeatureLevel level;
-  private final boolean mayFollowPromotion;
+
   private final StoreIdentityMessage recorded;
   private final StoreIdentityMessage found;
   private final RewindSinkRequest rewind;
@@ -45,32 +45,9 @@ public final class ClaimReview {
     this(log, sink, vnodes, claim, FeatureLevel.LATEST);
   }
 
-  /**
-   * Like the other public constructor. {@code mayFollowPromotion} is whether a failover that the
-   * state does not record may have followed the last rewind.
-   */
-  public ClaimReview(
-      LogState log,
-      SinkState sink,
-      VnodeRange vnodes,
-      ClaimReport claim,
-      boolean mayFollowPromotion) {
-    this(log, sink, vnodes, claim, FeatureLevel.LATEST, mayFollowPromotion);
-  }
-
   /** Reviews a replicated claim by the rules that every member of {@code level} knows. */
   ClaimReview(
       LogState log, SinkState sink, VnodeRange vnodes, ClaimReport claim, FeatureLevel level) {
-    this(log, sink, vnodes, claim, level, /* mayFollowPromotion= */ false);
-  }
-
-  private ClaimReview(
-      LogState log,
-      SinkState sink,
-      VnodeRange vnodes,
-      ClaimReport claim,
-      FeatureLevel level,
-      boolean mayFollowPromotion) {
     require(
         claim.getNextSequencesCount() == 0 || claim.getNextSequencesCount() == vnodes.getSize(),
         ErrorCode.INVALID_ARGUMENT,
@@ -82,7 +59,6 @@ public final class ClaimReview {
     this.vnodes = vnodes;
     this.claim = claim;
     this.level = level;
-    this.mayFollowPromotion = mayFollowPromotion;
     claims = sink.getClaims();
     recorded = claims.getStore(vnodes);
     found = claim.getStore();
@@ -197,7 +173,7 @@ public final class ClaimReview {
     }
     if (isSameSystem()
         && found.getTimeline() < recorded.getTimeline()
-        && (mayFollowPromotion || !claims.mayReturnToFormerPrimary(vnodes))) {
+        && !claims.mayReturnToFormerPrimary(vnodes)) {
       return result
           .setRetryReason(
               ("the target is on timeline %d, but a standby has replaced it with timeline %d; connect"

@@ -4,7 +4,6 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.format.RegistryOptions;
 import io.epochlog.connector.kafka.common.ClientSettings;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.time.Duration;
 import java.util.Optional;
@@ -36,10 +35,6 @@ record KafkaSinkOptions(
   }
 
   static KafkaSinkOptions parseOptions(ConnectorOptions options, Schema schema) {
-    if (!options.isStored() && !options.getFeatureLevel().isAtLeast(FeatureLevel.V0_4)) {
-      throw new InvalidOptionException(
-          "type", FeatureLevel.V0_4.describeRequirement("a kafka sink"));
-    }
     String topic = checkTopicName("topic", options.getString("topic"));
     String progressTopic = checkTopicName("progress_topic", getProgressTopic(options, topic));
     if (progressTopic.equals(topic)) {
