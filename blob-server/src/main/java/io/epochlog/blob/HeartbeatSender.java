@@ -78,7 +78,7 @@ final class HeartbeatSender {
     firstNewBlobId.ifPresent(heartbeat::setFirstNewBlobId);
     maintainer.describeRepairs(heartbeat);
     coordinator
-        .call(Request.newBuilder().setBlobHeartbeat(heartbeat).build(), CALL_TIMEOUT)
+        .poll(Request.newBuilder().setBlobHeartbeat(heartbeat).build(), CALL_TIMEOUT)
         .whenComplete(
             (response, failure) -> {
               boolean inventoryRequested =

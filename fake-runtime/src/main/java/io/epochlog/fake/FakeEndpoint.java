@@ -55,13 +55,25 @@ final class FakeEndpoint implements Endpoint {
   @Override
   public CompletableFuture<Reply> call(
       String address, Request request, ByteBuf payload, Duration timeout) {
+    return startCall(address, request, payload, timeout).result;
+  }
+
+  @Override
+  public CompletableFuture<Reply> callUntilLost(
+      String address, Request request, Duration lossTimeout, Duration timeout) {
+    Call call = startCall(address, request, Unpooled.EMPTY_BUFFER, timeout);
+    call.scheduleLossCheck(lossTimeout);
+    return call.result;
+  }
+
+  private Call startCall(String address, Request request, ByteBuf payload, Duration timeout) {
     if (node.getCluster().getCurrentTask() != null) {
       throw new IllegalStateException(
           "Endpoint.call was invoked on an executor; expected the loop");
     }
     Call call = new Call(address, request, timeout);
     call.sendRequest(takeBytes(payload));
-    return call.result;
+    return call;
   }
 
   /** Has no effect, because a fake connection needs no handshake. */
@@ -118,6 +130,8 @@ final class FakeEndpoint implements Endpoint {
     private final FakeNetwork.Connection connection;
     private final CompletableFuture<Reply> result = new CompletableFuture<>();
     private final ScheduledTask timer;
+    private @Nullable FakeEndpoint receiver;
+    private boolean dropped;
 
     Call(String address, Request request, Duration timeout) {
       this.address = address;
@@ -126,8 +140,21 @@ final class FakeEndpoint implements Endpoint {
       timer = loop.schedule(timeout, () -> failCall(ErrorCode.TIMEOUT, "no reply from " + address));
     }
 
+    void scheduleLossCheck(Duration lossTimeout) {
+      loop.schedule(
+          lossTimeout,
+          () -> {
+            if (dropped || (receiver != null && receiver.stopped)) {
+              failCall(ErrorCode.TIMEOUT, "no reply from " + address);
+            } else if (!result.isDone()) {
+              scheduleLossCheck(lossTimeout);
+            }
+          });
+    }
+
     void sendRequest(byte[] bytes) {
       FakeEndpoint server = network.findListener(address);
+      receiver = server;
       if (server == null) {
         loop.execute(() -> failCall(ErrorCode.UNAVAILABLE, "nothing listens on " + address));
       } else if (server.stopped) {
@@ -135,15 +162,16 @@ final class FakeEndpoint implements Endpoint {
       } else {
         server.servedCalls.add(this);
         result.whenComplete((reply, failure) -> server.servedCalls.remove(this));
-        connection.queueMessage(
-            new FakeNetwork.Message(
-                node.getName(),
-                server.node.getName(),
-                request,
-                false,
-                (long) request.getSerializedSize() + bytes.length),
-            server.loop,
-            () -> serveRequest(server, bytes));
+        dropped |=
+            !connection.queueMessage(
+                new FakeNetwork.Message(
+                    node.getName(),
+                    server.node.getName(),
+                    request,
+                    false,
+                    (long) request.getSerializedSize() + bytes.length),
+                server.loop,
+                () -> serveRequest(server, bytes));
       }
     }
 
@@ -181,15 +209,16 @@ final class FakeEndpoint implements Endpoint {
     }
 
     private void sendResponse(FakeEndpoint server, Response response, byte[] bytes) {
-      connection.queueMessage(
-          new FakeNetwork.Message(
-              server.node.getName(),
-              node.getName(),
-              request,
-              true,
-              (long) response.getSerializedSize() + bytes.length),
-          loop,
-          () -> completeCall(response, bytes));
+      dropped |=
+          !connection.queueMessage(
+              new FakeNetwork.Message(
+                  server.node.getName(),
+                  node.getName(),
+                  request,
+                  true,
+                  (long) response.getSerializedSize() + bytes.length),
+              loop,
+              () -> completeCall(response, bytes));
     }
 
     private void completeCall(Response response, byte[] bytes) {

@@ -192,26 +192,27 @@ public final class FakeNetwork {
     private long lastRequestNanos;
     private long lastReplyNanos;
 
-    void queueMessage(Message message, FakeLoop loop, Runnable arrival) {
+    /** Returns false if the message is dropped. */
+    boolean queueMessage(Message message, FakeLoop loop, Runnable arrival) {
       long arrivalNanos =
           cluster.getNanoTime()
               + random.nextLong(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS)
               + computeTransferNanos(message.sender(), message.receiver(), message.byteCount());
       if (message.isReply()) {
         lastReplyNanos = Math.max(lastReplyNanos, arrivalNanos);
-        sendMessage(message, lastReplyNanos, loop, arrival);
-      } else {
-        lastRequestNanos = Math.max(lastRequestNanos, arrivalNanos);
-        sendMessage(message, lastRequestNanos, loop, arrival);
+        return sendMessage(message, lastReplyNanos, loop, arrival);
       }
+      lastRequestNanos = Math.max(lastRequestNanos, arrivalNanos);
+      return sendMessage(message, lastRequestNanos, loop, arrival);
     }
 
-    private void sendMessage(Message message, long arrivalNanos, FakeLoop loop, Runnable arrival) {
+    private boolean sendMessage(
+        Message message, long arrivalNanos, FakeLoop loop, Runnable arrival) {
       Duration scriptedDelay = interceptor.interceptMessage(message);
       if (scriptedDelay == null
           || isCut(message.sender(), message.receiver())
           || drawFault(faults.dropProbability())) {
-        return;
+        return false;
       }
       long dueNanos = arrivalNanos + scriptedDelay.toNanos();
       long delayNanos = drawFault(faults.delayProbability()) ? drawDelayNanos() : 0;
@@ -219,6 +220,7 @@ public final class FakeNetwork {
       if (!message.isReply() && drawFault(faults.duplicateProbability())) {
         loop.scheduleAt(dueNanos + drawDelayNanos(), arrival);
       }
+      return true;
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +26,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A frozen or partitioned leader looks like a long poll, so timeouts cannot detect it quickly.
  * Instead, while calls are open and no leader has answered for {@link Options#probeDelay}, the
  * client probes all coordinators. Once another one answers as leader, every open call is resent to
- * it.
+ * it. A call is never resent on a live connection, so a slow leader gets no additional load.
  */
-public final class CoordinatorClient implements AutoCloseable {
+public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable {
   /**
    * Timing of retries and probes.
    *
-   * @param attemptTimeout the timeout of a call's first attempt; it doubles after each timeout
+   * @param attemptTimeout the timeout of a probe, and the time after which a lost attempt is
+   *     repeated; see {@link Endpoint#callUntilLost}
    * @param probeDelay how long calls may go unanswered before probing starts
    * @param leaderProbeDelay replaces {@code probeDelay} until a call to the known leader fails. It
    *     exceeds the longest poll, or every idle client would probe a healthy group.
@@ -91,6 +93,9 @@ public final class CoordinatorClient implements AutoCloseable {
   public static final Duration MAX_POLL_DURATION = Duration.ofMillis(1300);
 
   private static final int NONE = -1;
+
+  /** Only a defect of the leader leaves a poll on a live connection unanswered for so long. */
+  private static final Duration MAX_POLL_ATTEMPT_DURATION = Duration.ofMinutes(1);
 
   /** How much longer than {@link Options#maxRetryDelay} a call waits once probes have started. */
   private static final int PROBING_DELAY_FACTOR = 10;
@@ -157,14 +162,32 @@ public final class CoordinatorClient implements AutoCloseable {
    *     ErrorCode#TIMEOUT} with the last cause in its message. {@code NOT_LEADER}, {@code
    *     UNAVAILABLE} and {@code OVERLOADED} are retried.
    */
+  @Override
   public CompletableFuture<Response> call(Request request, Duration timeout) {
-    Call call = new Call(request, timeout);
+    return startCall(new Call(() -> request, timeout, Duration.ZERO));
+  }
+
+  /**
+   * Like {@link #call}, for a request that its sender would repeat after a timeout. An attempt on a
+   * live connection to the known leader outlasts {@code timeout}, so a late reply counts and the
+   * leader's queue holds the request only once.
+   */
+  @Override
+  public CompletableFuture<Response> poll(Request request, Duration timeout) {
+    return poll(() -> request, timeout);
+  }
+
+  /** Like the other method, with a request that {@code requestSupplier} builds for each attempt. */
+  public CompletableFuture<Response> poll(Supplier<Request> requestSupplier, Duration timeout) {
+    return startCall(new Call(requestSupplier, timeout, MAX_POLL_ATTEMPT_DURATION));
+  }
+
+  private CompletableFuture<Response> startCall(Call call) {
     if (closed) {
       loop.execute(call::failAsClosed);
       return call.result;
     }
     openCalls.add(call);
-    prober.identifySender(request);
     if (!awaitingLeader) {
       awaitingLeader = true;
       awaitingSinceNanos = loop.getNanoTime();
@@ -338,10 +361,10 @@ public final class CoordinatorClient implements AutoCloseable {
     private final CompletableFuture<Response> result = new CompletableFuture<>();
     private final Backoff backoff =
         new Backoff(options.initialRetryDelay(), options.maxRetryDelay(), random);
-    private final Request request;
+    private final Supplier<Request> requestSupplier;
     private final Duration timeout;
     private final long deadlineNanos;
-    private long attemptTimeoutNanos = options.attemptTimeout().toNanos();
+    private final long minAttemptNanos;
 
     /** Identifies the only attempt whose outcome counts. */
     private int attemptNumber;
@@ -354,23 +377,30 @@ public final class CoordinatorClient implements AutoCloseable {
 
     private @Nullable ScheduledTask retry;
 
-    Call(Request request, Duration timeout) {
-      this.request = request;
+    Call(Supplier<Request> requestSupplier, Duration timeout, Duration minAttemptDuration) {
+      this.minAttemptNanos = minAttemptDuration.toNanos();
+      this.requestSupplier = requestSupplier;
       this.timeout = timeout;
       this.deadlineNanos = loop.getNanoTime() + timeout.toNanos();
     }
 
     void sendAttempt() {
       abandonAttempt();
+      Request request = requestSupplier.get();
+      prober.identifySender(request);
       int number = attemptNumber;
       attemptIndex = targetIndex;
       guessedLeader = !sentAttempt && searcher == null;
       sentAttempt = true;
-      long timeoutNanos = Math.min(attemptTimeoutNanos, deadlineNanos - loop.getNanoTime());
+      long timeoutNanos =
+          Math.max(
+              attemptIndex == leaderIndex ? minAttemptNanos : 0,
+              deadlineNanos - loop.getNanoTime());
       endpoint
-          .call(
+          .callUntilLost(
               coordinators.get(attemptIndex).rpcAddress(),
               request,
+              options.attemptTimeout(),
               Duration.ofNanos(Math.max(1, timeoutNanos)))
           .whenComplete(
               (reply, failure) -> {
@@ -397,12 +427,8 @@ public final class CoordinatorClient implements AutoCloseable {
             retryAfterDelay(failure);
           }
         }
-        case TIMEOUT -> {
-          // Probes decide whether the leader has changed.
-          attemptTimeoutNanos = Math.min(attemptTimeoutNanos * 2, timeout.toNanos());
-          retryAfterDelay(failure);
-        }
-        case OVERLOADED -> retryAfterDelay(failure);
+        // After a timeout, probes decide whether the leader has changed.
+        case TIMEOUT, OVERLOADED -> retryAfterDelay(failure);
         case PERMISSION_DENIED -> {
           // This comes from the transport, so it does not show who leads.
           changeTarget(finish(), failure);

@@ -40,6 +40,17 @@ public interface Endpoint extends AutoCloseable {
   }
 
   /**
+   * Sends a request to a server that may be slow, where a repetition would only add load. A network
+   * that loses single messages fails the call with {@code TIMEOUT} within {@code lossTimeout} of
+   * such a loss. TCP loses a message only with its connection, so there only {@code timeout}
+   * applies.
+   */
+  default CompletableFuture<Reply> callUntilLost(
+      String address, Request request, Duration lossTimeout, Duration timeout) {
+    return call(address, request, timeout);
+  }
+
+  /**
    * Opens the connection to {@code address} ahead of its first call. Must be called on the loop.
    */
   void connect(String address);

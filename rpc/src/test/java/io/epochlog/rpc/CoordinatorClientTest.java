@@ -188,6 +188,28 @@ class CoordinatorClientTest {
   }
 
   @Test
+  void acceptsLateReplyToPollWithoutRepeatingIt() {
+    Duration timeout = Duration.ofMillis(10);
+    client =
+        new CoordinatorClient(
+            endpoint,
+            cluster,
+            new SplittableRandom(2),
+            new CoordinatorClient.Options(
+                timeout, timeout, timeout, timeout, Duration.ZERO, timeout, timeout));
+    callForLeader(TIMEOUT).join();
+    longPoll = new CompletableFuture<>();
+    CompletableFuture<Response> poll = runOnLoop(endpoint, () -> client.poll(COUNTED, timeout));
+    awaitProbes();
+    awaitProbes();
+
+    longPoll.complete(null);
+
+    assertThat(poll.join().getGetStatus().getLeader()).isEqualTo("c2");
+    assertThat(countedRequestCount).hasValue(1);
+  }
+
+  @Test
   void retriesOverloadButNotLeaderError() {
     leaderErrors.addAll(List.of(ErrorCode.OVERLOADED, ErrorCode.FENCED));
 

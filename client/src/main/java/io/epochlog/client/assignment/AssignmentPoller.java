@@ -2,7 +2,7 @@ package io.epochlog.client.assignment;
 
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.AssignmentAssembler;
-import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -28,7 +28,7 @@ public final class AssignmentPoller {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final GuardedLoop loop;
-  private final CoordinatorClient coordinator;
+  private final CoordinatorCaller coordinator;
   private final PollAssignmentsRequest.Builder request;
   private final VariableNames variableNames;
   private final Consumer<PollAssignmentsResponse> listener;
@@ -46,7 +46,7 @@ public final class AssignmentPoller {
    */
   public AssignmentPoller(
       GuardedLoop loop,
-      CoordinatorClient coordinator,
+      CoordinatorCaller coordinator,
       PollAssignmentsRequest registration,
       Consumer<PollAssignmentsResponse> listener) {
     this.loop = loop;
@@ -86,7 +86,7 @@ public final class AssignmentPoller {
   public void pollAssignments() {
     if (!request.getLeaving()) {
       loop.handleOutcome(
-          coordinator.call(buildRequest(), POLL_TIMEOUT),
+          coordinator.poll(buildRequest(), POLL_TIMEOUT),
           response -> handleResponse(response.getPollAssignments()),
           this::handleFailure);
     }

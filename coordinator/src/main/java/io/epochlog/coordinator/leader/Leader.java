@@ -21,6 +21,7 @@ import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
+import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
@@ -239,7 +240,8 @@ public final class Leader {
 
   private void runTick() {
     if (!term.isStopped()) {
-      term.getLoop().schedule(term.getOptions().tickInterval(), this::runTick);
+      EventLoop loop = term.getLoop();
+      loop.schedule(term.getOptions().tickInterval(), () -> loop.executeAfterInput(this::runTick));
       term.advanceClock();
       cluster.handleTick();
     }

@@ -28,8 +28,11 @@ import org.slf4j.Logger;
 public final class Term {
   private static final int MAX_EVENT_COUNT = 100;
 
-  /** A gap between ticks counts for at most this many tick intervals. */
-  private static final int MAX_TICKS_PER_GAP = 4;
+  /**
+   * A pass over the input counts for at most this many tick intervals. The shortest deadline then
+   * spans more passes than a heartbeat's cycle needs, however long each pass takes.
+   */
+  private static final int MAX_TICKS_PER_PASS = 2;
 
   /** With two, a checkpoint rarely waits for that of another job, and a burst is still batched. */
   private static final int SHARED_ENTRIES_IN_FLIGHT = 2;
@@ -150,8 +153,9 @@ public final class Term {
   }
 
   /**
-   * Returns the time for which this term has been running, less the leader's own pauses. Failure
-   * detection uses it, so that a frozen leader does not wake to declare every node dead.
+   * Returns the clock of drained input, on which every verdict about silence or a deadline rests.
+   * It follows real time while the leader keeps up. It advances only after the leader has read all
+   * connections, and by a bounded step, so the leader's own latency counts against no node.
    */
   public long getActiveNanos() {
     return activeNanos;
@@ -162,12 +166,12 @@ public final class Term {
     return activeNanos - startActiveNanos > duration.toNanos();
   }
 
-  /** Advances the active time. Called once for each tick. */
+  /** Advances the active time. Called once for each tick, after a pass over the input. */
   public void advanceClock() {
     long nowNanos = loop.getNanoTime();
     health.getLeaderDelay().recordTick(nowNanos - lastTickNanos - options.tickInterval().toNanos());
     activeNanos +=
-        Math.min(nowNanos - lastTickNanos, MAX_TICKS_PER_GAP * options.tickInterval().toNanos());
+        Math.min(nowNanos - lastTickNanos, MAX_TICKS_PER_PASS * options.tickInterval().toNanos());
     lastTickNanos = nowNanos;
   }
 

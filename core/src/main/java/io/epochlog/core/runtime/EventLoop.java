@@ -17,4 +17,12 @@ public interface EventLoop extends Executor {
 
   /** Runs {@code task} once on this loop after {@code delay}. */
   ScheduledTask schedule(Duration delay, Runnable task);
+
+  /**
+   * Runs {@code task} on this loop once every connection with input at the time of this call has
+   * been read, and its requests have reached their handler.
+   */
+  default void executeAfterInput(Runnable task) {
+    execute(task);
+  }
 }

@@ -40,6 +40,11 @@ public final class GuardedLoop implements EventLoop, AutoCloseable {
     return loop.schedule(delay, () -> runGuarded(task));
   }
 
+  @Override
+  public void executeAfterInput(Runnable task) {
+    loop.executeAfterInput(() -> runGuarded(task));
+  }
+
   /** Passes the outcome of a future that completes on the loop to one of the two callbacks. */
   public <T> void handleOutcome(
       CompletableFuture<T> future, Consumer<T> onSuccess, Consumer<Throwable> onFailure) {

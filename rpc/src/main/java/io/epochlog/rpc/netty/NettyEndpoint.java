@@ -372,6 +372,7 @@ final class NettyEndpoint implements Endpoint {
       }
       nextIoIndex = (nextIoIndex + 1) % ioEndpoints.size();
       NettyEndpoint target = ioEndpoints.get(nextIoIndex);
+      loop.addInputLoop(target.loop);
       Channel channel = (Channel) accepted;
       channel
           .pipeline()

@@ -3,9 +3,13 @@ package io.epochlog.rpc.netty;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,6 +18,7 @@ final class NettyEventLoop implements EventLoop {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
 
   private final io.netty.channel.EventLoop loop;
+  private final Set<NettyEventLoop> inputLoops = new CopyOnWriteArraySet<>();
   private volatile boolean stopped;
 
   NettyEventLoop(io.netty.channel.EventLoop loop) {
@@ -54,6 +59,26 @@ final class NettyEventLoop implements EventLoop {
       LOG.trace("Discarded a timer of a stopped loop", e);
     }
     return () -> {};
+  }
+
+  /** Netty polls the sockets before it runs a new timer, but not before a new plain task. */
+  @Override
+  public void executeAfterInput(Runnable task) {
+    List<NettyEventLoop> readers = List.copyOf(inputLoops);
+    AtomicInteger remainingCount = new AtomicInteger(1 + readers.size());
+    Runnable countDown =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            task.run();
+          }
+        };
+    readers.forEach(reader -> reader.executeAfterInput(() -> execute(countDown)));
+    execute(() -> schedule(Duration.ZERO, countDown));
+  }
+
+  /** Records that {@code reader} passes the requests of its connections to this loop. */
+  void addInputLoop(NettyEventLoop reader) {
+    inputLoops.add(reader);
   }
 
   /** Discards later tasks, so that tasks that resubmit themselves cannot delay the shutdown. */
