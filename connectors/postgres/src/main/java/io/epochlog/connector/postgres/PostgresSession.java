@@ -28,6 +28,7 @@ import io.epochlog.connector.postgres.table.FirstWriteCheck;
 import io.epochlog.connector.postgres.table.Relation;
 import io.epochlog.connector.postgres.table.ServerErrors;
 import io.epochlog.connector.postgres.table.TableGuard;
+import io.epochlog.connector.postgres.table.TemporaryTables;
 import io.epochlog.connector.postgres.table.TransactionLock;
 import io.epochlog.connector.postgres.table.TransactionPrologue;
 import io.epochlog.connector.postgres.table.UniqueKey;
@@ -382,6 +383,11 @@ final class PostgresSession implements SqlSession {
   @Override
   public boolean isFailoverSuspected() {
     return hosts.isReturnIncomplete(requireNonNull(server));
+  }
+
+  @Override
+  public void maintainTables() throws SQLException {
+    TemporaryTables.freezeOldTables(requireNonNull(connection));
   }
 
   @Override

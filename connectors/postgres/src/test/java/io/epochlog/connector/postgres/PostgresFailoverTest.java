@@ -142,6 +142,20 @@ final class PostgresFailoverTest extends PostgresFixture {
   }
 
   @Test
+  void suspectsNoStandbyThatAcceptsNoQueries() throws Exception {
+    primary.executeSql("ALTER SYSTEM SET hot_standby = off");
+    PostgresServer standby = startStandby();
+    ConnectorOptions options = createOptions(primary.getPort(), standby.getPort());
+    SinkConnection connection = openDriver(options, 1).getConnection();
+
+    assertThat(connection.readClaimedProgress()).isNotEmpty();
+    assertThat(connection.hasUnreachableHost()).isFalse();
+
+    standby.promoteStandby();
+    waitUntil(() -> connection.readClaimedProgress().isEmpty());
+  }
+
+  @Test
   void letsSlowStatementFinishIfAStandbyIsTheFirstHost() throws Exception {
     SinkDriver driver = openDriver(createOptions(startStandby().getPort(), primary.getPort()), 1);
     primary.executeSql(

@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres.connection;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import java.sql.Connection;
@@ -10,9 +11,17 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Asks one host of a URL for its identity, each time over a new connection. Thread-safe. */
 final class HostProber {
+  private static final Logger LOG = LoggerFactory.getLogger(HostProber.class);
+
+  /** The refusal's SQLSTATE is also that of a server that starts or stops. */
+  private static final String WARM_STANDBY_DETAIL = "Hot standby mode is disabled.";
+
   private static final int CONNECT_TIMEOUT_SECONDS = 5;
   private static final int SOCKET_TIMEOUT_SECONDS = 15;
 
@@ -105,15 +114,36 @@ final class HostProber {
     try (Connection connection = PostgresConnections.openConnection(url, properties)) {
       return new Answer(url, startNanos, ServerIdentity.readIdentity(connection), null);
     } catch (SQLException failure) {
-      return new Answer(url, startNanos, null, failure);
+      return new Answer(
+          url,
+          startNanos,
+          null,
+          isWarmStandby(failure) ? new ServerIdentity.StandbyException() : failure);
     } catch (RuntimeException failure) {
       return new Answer(
           url, startNanos, null, new SQLException("the probe of the server failed", failure));
     }
   }
 
+  /**
+   * A standby with {@code hot_standby = off} refuses every login. A primary with that setting does
+   * so during crash recovery, so the refusal proves nothing for a host that was last a primary.
+   */
+  private synchronized boolean isWarmStandby(SQLException failure) {
+    return lastIdentity == null
+        && failure instanceof PSQLException refusal
+        && refusal.getServerErrorMessage() != null
+        && WARM_STANDBY_DETAIL.equals(refusal.getServerErrorMessage().getDetail());
+  }
+
   private synchronized void recordAnswer(CompletableFuture<Answer> probe, Answer answer) {
     if (lastAnswer == null || answer.startNanos - lastAnswer.startNanos > 0) {
+      if (!answer.isReachable() && (lastAnswer == null || lastAnswer.isReachable())) {
+        LOG.warn(
+            "cannot tell whether {} is a primary: {}",
+            url.replaceFirst("\\?.*", ""),
+            requireNonNull(answer.failure).getMessage());
+      }
       lastAnswerNanos = System.nanoTime();
       lastAnswer = answer;
       if (answer.isReachable()) {

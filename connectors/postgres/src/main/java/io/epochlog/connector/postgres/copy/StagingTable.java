@@ -11,6 +11,7 @@ import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -25,9 +26,13 @@ public final class StagingTable {
   /** TRUNCATE replaces the table's files, which costs more than scanning this many dead rows. */
   private static final int MAX_DEAD_ROW_COUNT = 4096;
 
+  /** No vacuum reclaims the space of deleted rows. */
+  private static final long MAX_DEAD_BYTES = 4 << 20;
+
   private final TableName name;
   private final RowLoader writer;
   private long stagedRowCount;
+  private long stagedBytes;
 
   /** Creates the table. */
   public StagingTable(
@@ -62,15 +67,17 @@ public final class StagingTable {
 
   public void stageRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     stagedRowCount += rowIndexes.length;
+    stagedBytes += Arrays.stream(rowIndexes).mapToLong(rows::getValueBytes).sum();
     writer.copyRows(rows, rowIndexes);
   }
 
   /** Returns the statement that empties the table, which the caller executes. */
   public String takeClearSql() {
-    if (stagedRowCount <= MAX_DEAD_ROW_COUNT) {
+    if (stagedRowCount <= MAX_DEAD_ROW_COUNT && stagedBytes <= MAX_DEAD_BYTES) {
       return "DELETE FROM " + name;
     }
     stagedRowCount = 0;
+    stagedBytes = 0;
     return "TRUNCATE " + name;
   }
 }

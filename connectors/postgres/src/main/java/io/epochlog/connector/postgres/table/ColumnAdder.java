@@ -16,16 +16,25 @@ import java.util.List;
 public final class ColumnAdder {
   private static final long INITIAL_TIMEOUT_MILLIS = 100;
 
-  /** An autovacuum worker has no role, and ends only after a wait of deadlock_timeout. */
+  /**
+   * An autovacuum worker has no role, and ends only after a wait of deadlock_timeout. If the age of
+   * its table has forced it, no wait ends it. Its query would show that only to privileged roles.
+   */
   private static final String HOLDERS_SQL =
       """
-      SELECT DISTINCT virtualtransaction, pid,
-        pid IN (SELECT pid FROM pg_stat_activity WHERE usesysid IS NULL)
-      FROM pg_locks WHERE granted AND relation IN (SELECT id FROM tree)
+      SELECT virtualtransaction, pid, pid IN (SELECT pid FROM pg_stat_activity WHERE usesysid IS NULL),
+        bool_or(relkind = 'r' AND (age(relfrozenxid) >= %s OR mxid_age(relminmxid) >= %s))
+      FROM pg_locks JOIN pg_class ON pg_class.oid = relation
+      WHERE granted AND relation IN (SELECT id FROM tree)
         AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-      """;
+      GROUP BY 1, 2
+      """
+          .formatted(
+              buildMaxAgeSql("autovacuum_freeze_max_age"),
+              buildMaxAgeSql("autovacuum_multixact_freeze_max_age"));
 
-  private record LockHolder(String transactionId, int pid, boolean isAutovacuum) {}
+  private record LockHolder(
+      String transactionId, int pid, boolean isAutovacuum, boolean preventsWraparound) {}
 
   private volatile List<LockHolder> blockers = List.of();
   private volatile long timeoutMillis = INITIAL_TIMEOUT_MILLIS;
@@ -34,8 +43,18 @@ public final class ColumnAdder {
   public void alterTable(
       Connection connection, TableName table, String alterSql, Duration maxTimeout)
       throws SQLException {
-    List<LockHolder> remaining =
-        readHolders(connection, table).stream().filter(blockers::contains).toList();
+    List<LockHolder> holders = readHolders(connection, table);
+    if (holders.stream().anyMatch(LockHolder::preventsWraparound)) {
+      throw new SQLTransientException(
+          "ALTER TABLE %s ADD COLUMN waits for a vacuum that prevents wraparound (pid %s); pg_stat_progress_vacuum shows its progress"
+              .formatted(
+                  table,
+                  holders.stream()
+                      .filter(LockHolder::preventsWraparound)
+                      .map(LockHolder::pid)
+                      .toList()));
+    }
+    List<LockHolder> remaining = holders.stream().filter(blockers::contains).toList();
     if (!remaining.stream().allMatch(LockHolder::isAutovacuum)) {
       throw createBlockedError(table, remaining);
     }
@@ -62,7 +81,18 @@ public final class ColumnAdder {
     return Statements.queryRows(
         connection,
         Relation.buildTreeSql(List.of(table)) + HOLDERS_SQL,
-        row -> new LockHolder(row.getString(1), row.getInt(2), row.getBoolean(3)));
+        row ->
+            new LockHolder(
+                row.getString(1),
+                row.getInt(2),
+                row.getBoolean(3),
+                row.getBoolean(3) && row.getBoolean(4)));
+  }
+
+  /** A table's option can only lower the server's {@code setting}. */
+  private static String buildMaxAgeSql(String setting) {
+    return "least(current_setting('%1$s')::integer, (SELECT option_value::integer FROM pg_options_to_table(reloptions) WHERE option_name = '%1$s'))"
+        .formatted(setting);
   }
 
   private static SQLException createBlockedError(TableName table, List<LockHolder> holders) {

@@ -163,6 +163,9 @@ public interface SqlSession {
     return false;
   }
 
+  /** Does periodic maintenance. Called between transactions, also while the sink gets no rows. */
+  default void maintainTables() throws SQLException {}
+
   /** Implements {@link SinkConnection#hasUnreachableHost}. */
   default boolean hasUnreachableHost() {
     return false;

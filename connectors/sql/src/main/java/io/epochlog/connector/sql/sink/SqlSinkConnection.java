@@ -232,7 +232,11 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public List<VnodeProgress> readClaimedProgress() throws SinkException {
     try {
-      return session.hasOtherPrimary() ? List.of() : requireNonNull(progress).readClaimedProgress();
+      if (session.hasOtherPrimary()) {
+        return List.of();
+      }
+      session.maintainTables();
+      return requireNonNull(progress).readClaimedProgress();
     } catch (SQLException e) {
       throw closeAfterError(e);
     }
