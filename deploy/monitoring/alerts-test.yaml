@@ -5,6 +5,48 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - series: 'epochlog_job_dead_letters_total{job="epochlog",instance="c0",job_name="events"}'
+        values: 0x20 100+100x60
+      - series: 'epochlog_job_saved_rows_total{job="epochlog",instance="c0",job_name="events"}'
+        values: 0+100x20 2000x60
+      - series: 'epochlog_sink_dead_letters_total{job="epochlog",instance="c0",job_name="fees",sink="warehouse"}'
+        values: 0x20 1+1x60
+      - series: 'epochlog_sink_committed_rows_total{job="epochlog",instance="c0",job_name="fees",sink="warehouse"}'
+        values: 0+100x81
+      - series: 'epochlog_node_certificate_expiring{job="epochlog",instance="c0",node="worker-0"}'
+        values: 0x20 1x60
+    alert_rule_test:
+      - {alertname: EpochlogDeadLetters, eval_time: 5m}
+      - alertname: EpochlogDeadLetters
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: ticket}
+            exp_annotations:
+              summary: Job events has written dead letters.
+              runbook: docs/runbook.md#rejected-row
+          - exp_labels: {job: epochlog, job_name: fees, sink: warehouse, severity: ticket}
+            exp_annotations:
+              summary: Job fees has written dead letters.
+              runbook: docs/runbook.md#rejected-row
+      - {alertname: EpochlogMostlyDeadLetters, eval_time: 5m}
+      - alertname: EpochlogMostlyDeadLetters
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, severity: page}
+            exp_annotations:
+              summary: Most rows of job events become dead letters.
+              runbook: docs/runbook.md#rejected-row
+      - {alertname: EpochlogCertificateExpiring, eval_time: 5m}
+      - alertname: EpochlogCertificateExpiring
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: {job: epochlog, node: worker-0, severity: ticket}
+            exp_annotations:
+              summary: The certificate of worker-0 is about to expire.
+              runbook: docs/security.md#certificates
+
+  - interval: 15s
+    input_series:
       - series: 'epochlog_metadata_time_to_limit_seconds{job="epochlog",instance="c0"}'
         values: 4000x20 3000x60
     alert_rule_test:

@@ -103,6 +103,35 @@ groups:
           summary: "Invalid input has stopped a split of job {{ $labels.job_name }}."
           runbook: docs/runbook.md#rejected-row
 
+      - alert: EpochlogDeadLetters
+        expr: |
+          sum by (job, job_name) (increase(epochlog_job_dead_letters_total[10m])) > 0
+          or sum by (job, job_name, sink) (increase(epochlog_sink_dead_letters_total[10m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Job {{ $labels.job_name }} has written dead letters."
+          runbook: docs/runbook.md#rejected-row
+
+      - alert: EpochlogMostlyDeadLetters
+        expr: |
+          sum by (job, job_name) (rate(epochlog_job_dead_letters_total[2m]))
+            > sum by (job, job_name) (rate(epochlog_job_saved_rows_total[2m]))
+          or 2 * sum by (job, job_name, sink) (rate(epochlog_sink_dead_letters_total[2m]))
+            > sum by (job, job_name, sink) (rate(epochlog_sink_committed_rows_total[2m]))
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "Most rows of job {{ $labels.job_name }} become dead letters."
+          runbook: docs/runbook.md#rejected-row
+
+      - alert: EpochlogCertificateExpiring
+        expr: max by (job, node) (epochlog_node_certificate_expiring) == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.node }} is about to expire."
+          runbook: docs/security.md#certificates
+
       - alert: EpochlogSourceRetention
         expr: max by (job, job_name) (epochlog_job_source_retention_used_ratio) > 0.5
         for: 1m

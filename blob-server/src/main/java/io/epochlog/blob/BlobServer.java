@@ -90,7 +90,7 @@ public final class BlobServer {
             new ReplicaMaintainer(
                 context, runtime, appends, reads, monitor, new BlobClient(endpoint)),
             watermarks,
-            this::describeStatus);
+            () -> describeStatus().setNodeVersion(runtime.describeNode()));
   }
 
   /** Loads the disk's inventory, binds the listen address and starts the heartbeats. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Comparators;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.CoordinatorClient;
-import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
@@ -67,7 +66,6 @@ final class HeartbeatSender {
         statusSupplier
             .get()
             .setHeartbeatNumber(++heartbeatNumber)
-            .setNodeVersion(NodeVersions.CURRENT)
             .setMetadataId(metadataId)
             .setInventoryToken(inventoryToken)
             .setFullInventory(fullInventoryNeeded)

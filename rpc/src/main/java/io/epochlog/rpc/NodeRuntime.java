@@ -1,6 +1,7 @@
 package io.epochlog.rpc;
 
 import io.epochlog.core.runtime.TaskExecutor;
+import io.epochlog.rpc.proto.NodeVersion;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -33,6 +34,11 @@ public interface NodeRuntime extends AutoCloseable {
   /** Returns the names of this process's environment variables. A simulated one has none. */
   default Set<String> getVariableNames() {
     return Set.of();
+  }
+
+  /** Returns what this process advertises now: its release and its certificate. Thread-safe. */
+  default NodeVersion describeNode() {
+    return NodeVersions.CURRENT;
   }
 
   /** Closes every endpoint and executor. */

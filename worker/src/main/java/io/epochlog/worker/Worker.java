@@ -104,6 +104,7 @@ public final class Worker {
             this::handleFailure);
     PollAssignmentsRequest registration = createRegistration(runtime, config, options, identity);
     poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
+    poller.setVersionSupplier(runtime::describeNode);
     writers.setClosedWriterListener(
         closed -> controlLoop.execute(() -> poller.setClosedWriters(closed)));
     ProbeRunner probes =

@@ -1,6 +1,7 @@
 package io.epochlog.cli.metrics;
 
 import com.google.common.base.Splitter;
+import io.epochlog.rpc.proto.CertificateStatus;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -82,8 +83,24 @@ final class ClusterMetrics {
           "1 for a node that is not healthy, with the reason as a label.",
           Labels.of("node", node.getId(), "evidence", verdict),
           verdict.isEmpty() ? 0 : 1);
+      if (node.getVersion().hasCertificate()) {
+        addCertificate(Labels.of("node", node.getId()), node.getVersion().getCertificate());
+      }
     }
     status.getJobsList().forEach(this::addJob);
+  }
+
+  private void addCertificate(Labels labels, CertificateStatus certificate) {
+    metrics.addGauge(
+        "node_certificate_expiry_timestamp_seconds",
+        "When the certificate that the node presents on new connections expires.",
+        labels,
+        certificate.getExpiresAtMs() / 1e3);
+    metrics.addFlag(
+        "node_certificate_expiring",
+        "1 in the last quarter of that certificate's validity, for at most 30 days, and after it.",
+        labels,
+        certificate.getExpiring());
   }
 
   private void addJob(JobStatus job) {
@@ -101,6 +118,11 @@ final class ClusterMetrics {
         "Stale or misdirected reports that this leader has rejected.",
         labels,
         job.getRejectedReports());
+    metrics.addCounter(
+        "job_dead_letters",
+        "Input records that have become dead letters, as reported to this leader.",
+        labels,
+        job.getDeadLetters().getCount());
     metrics.addGauge(
         "job_generation",
         "Increases with each recovery and rescale.",
@@ -197,6 +219,11 @@ final class ClusterMetrics {
         "Rows that the sink has committed. Those that a rewind delivers again count once.",
         labels,
         Math.max(sink.getCommittedRows(), sink.getHighestCommittedRows()));
+    metrics.addCounter(
+        "sink_dead_letters",
+        "Rows that have become dead letters, as reported to this leader.",
+        labels,
+        sink.getDeadLetters().getCount());
     metrics.addGauge(
         "sink_truncated_epoch",
         "The last epoch that the sink has committed in every vnode.",

@@ -3,6 +3,7 @@ package io.epochlog.cli.status;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ClusterEvent;
+import io.epochlog.rpc.proto.DeadLetterCount;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
@@ -86,6 +87,10 @@ public final class StatusJson {
     json.writeNumberProperty("free_bytes", node.getFreeBytes());
     json.writeNumberProperty("actor_count", node.getActorCount());
     writeOptionalString("error", node.getError());
+    writeOptionalNumber(
+        "certificate_expires_at_ms",
+        node.getVersion().hasCertificate(),
+        node.getVersion().getCertificate().getExpiresAtMs());
   }
 
   private void writeJob(JobStatus job) {
@@ -119,6 +124,7 @@ public final class StatusJson {
     writeStrings("waiting_for", job.getWaitingForList());
     writeOptionalString("last_error", job.getLastError());
     json.writeBooleanProperty("input_rejected", job.getInputRejected());
+    writeDeadLetters(job.getDeadLetters());
     writeStrings("warnings", job.getWarningsList());
     writeObjects("splits", job.getSplitsList(), this::writeSplit);
     writeObjects("sinks", job.getSinksList(), this::writeSink);
@@ -159,6 +165,12 @@ public final class StatusJson {
         sink.getCatchUpEstimateSeconds());
     writeStrings("waiting_for", sink.getWaitingForList());
     writeOptionalString("last_error", sink.getLastError());
+    writeDeadLetters(sink.getDeadLetters());
+  }
+
+  private void writeDeadLetters(DeadLetterCount letters) {
+    json.writeNumberProperty("dead_letter_count", letters.getCount());
+    writeOptionalString("last_dead_letter_reason", letters.getLastReason());
   }
 
   private void writeEvent(ClusterEvent event) {

@@ -5,6 +5,7 @@ import static io.epochlog.jobs.common.Formats.formatCount;
 import static io.epochlog.jobs.common.Formats.formatDuration;
 import static io.epochlog.jobs.common.Formats.formatSingleLine;
 import static io.epochlog.jobs.common.Formats.formatTime;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
@@ -13,6 +14,7 @@ import io.epochlog.cli.common.TextTable;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ClusterEvent;
+import io.epochlog.rpc.proto.DeadLetterCount;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
@@ -113,7 +115,27 @@ public final class StatusText {
     Stream.of(status.getSpreadWarning(), status.getDiskWarning())
         .filter(warning -> !warning.isEmpty())
         .forEach(warning -> facts.addRow("warning", warning));
+    addCertificateWarning(facts, status.getNodesList());
     return "Cluster: leader %s\n".formatted(status.getLeader()) + facts.formatRows(INDENT);
+  }
+
+  private static void addCertificateWarning(TextTable facts, List<NodeStatus> nodes) {
+    List<NodeStatus> expiring =
+        nodes.stream()
+            .filter(node -> node.getVersion().getCertificate().getExpiring())
+            .sorted(comparingLong(node -> node.getVersion().getCertificate().getExpiresAtMs()))
+            .toList();
+    if (!expiring.isEmpty()) {
+      facts.addRow(
+          "warning",
+          "the certificate of %s expires at %s%s; replace certificate_file, which needs no restart"
+              .formatted(
+                  expiring.getFirst().getId(),
+                  formatTime(expiring.getFirst().getVersion().getCertificate().getExpiresAtMs()),
+                  expiring.size() > 1
+                      ? ", and %d more expire soon".formatted(expiring.size() - 1)
+                      : ""));
+    }
   }
 
   private static String formatMetadata(GetStatusResponse status) {
@@ -212,6 +234,9 @@ public final class StatusText {
     if (job.getRejectedReports() > 0) {
       facts.addRow("rejected reports", formatCount(job.getRejectedReports()));
     }
+    addDeadLetters(facts, "", job.getDeadLetters());
+    job.getSinksList()
+        .forEach(sink -> addDeadLetters(facts, sink.getName() + " ", sink.getDeadLetters()));
     SplitText.addSplits(facts, job.getSplitsList());
     addProblems(facts, "", job.getWaitingForList(), job.getLastError());
     job.getWarningsList().forEach(warning -> facts.addRow("warning", warning));
@@ -233,6 +258,17 @@ public final class StatusText {
             job.getParallelism(),
             facts.formatRows(INDENT),
             createSinkTable(job.getSinksList()).formatRows(INDENT));
+  }
+
+  private static void addDeadLetters(TextTable facts, String labelPrefix, DeadLetterCount letters) {
+    if (letters.getCount() > 0) {
+      facts.addRow(
+          labelPrefix + "dead letters",
+          "%s, the last one %s ago"
+              .formatted(
+                  formatCount(letters.getCount()),
+                  formatDuration(Duration.ofMillis(letters.getAgeMs()))));
+    }
   }
 
   private static void addProblems(

@@ -5,6 +5,7 @@ import io.epochlog.rpc.AssignmentAssembler;
 import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.NodeVersion;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ProbeResult;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,7 @@ public final class AssignmentPoller {
   private final AssignmentAssembler assembler = new AssignmentAssembler();
   private Function<ProbeTask, Optional<ProbeResult>> probeHandler =
       task -> Optional.of(ProbeResult.newBuilder().setProbeId(task.getProbeId()).build());
+  private Supplier<NodeVersion> versionSupplier = () -> NodeVersions.CURRENT;
   private String lastError = "";
   private boolean answered;
 
@@ -51,10 +54,7 @@ public final class AssignmentPoller {
       Consumer<PollAssignmentsResponse> listener) {
     this.loop = loop;
     this.coordinator = coordinator;
-    this.request =
-        registration.toBuilder()
-            .setNodeVersion(NodeVersions.CURRENT)
-            .setReceived(assembler.describeReceived());
+    this.request = registration.toBuilder().setReceived(assembler.describeReceived());
     this.variableNames = registration.getVariableNames();
     this.listener = listener;
   }
@@ -65,6 +65,11 @@ public final class AssignmentPoller {
    */
   public void setProbeHandler(Function<ProbeTask, Optional<ProbeResult>> handler) {
     probeHandler = handler;
+  }
+
+  /** Sets the source of what each poll advertises, which changes with a renewed certificate. */
+  public void setVersionSupplier(Supplier<NodeVersion> supplier) {
+    versionSupplier = supplier;
   }
 
   /** Sets the part of the machine's processor time that other processes take. */
@@ -109,7 +114,9 @@ public final class AssignmentPoller {
   }
 
   private Request buildRequest() {
-    return Request.newBuilder().setPollAssignments(request).build();
+    return Request.newBuilder()
+        .setPollAssignments(request.setNodeVersion(versionSupplier.get()))
+        .build();
   }
 
   private void handleResponse(PollAssignmentsResponse response) {

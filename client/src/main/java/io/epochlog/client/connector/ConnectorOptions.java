@@ -294,25 +294,46 @@ public final class ConnectorOptions {
   }
 
   /**
-   * Returns the environment variable that {@code key} names, if it has a value. The cluster stores
-   * the name only if the variable exists on a worker or in the submitting process.
+   * Returns the secret that {@code key} names, or else its counterpart with {@code _file} for
+   * {@code _env}. The cluster stores a variable's name only if the variable exists on a worker or
+   * in the submitting process.
    *
    * @param key {@code password_env}, or a key of the maps of {@link #getSecretVariables}
    */
   public Optional<SecretVariable> findSecretVariable(String key) {
-    return findString(key).map(name -> createSecretVariable(key, name));
+    Optional<SecretVariable> variable =
+        findString(key).map(name -> createSecretVariable(key, name));
+    String fileKey = key.replaceFirst("^(password|secrets)_env", "$1_file");
+    if (fileKey.equals(key) || findString(fileKey).isEmpty()) {
+      return variable;
+    }
+    if (variable.isPresent()) {
+      throw new InvalidOptionException(fileKey, "set only one of " + key + " and " + fileKey);
+    }
+    // The workers of release 0.5.0 read such a file only for Valkey.
+    if (!stored && !featureLevel.isAtLeast(FeatureLevel.V0_6) && !getType().equals("valkey")) {
+      throw new InvalidOptionException(
+          fileKey,
+          "%s needs feature level 0.6; run 'epochlog cluster finalize-upgrade', or use %s"
+              .formatted(fileKey, key));
+    }
+    return Optional.of(new SecretVariable(fileKey, getPath(fileKey)));
   }
 
   /**
    * Like {@link #findSecretVariable}, for each entry of a nested map.
    *
-   * @param key {@code secrets_env} or {@code properties_env}
+   * @param key {@code secrets_env}, which includes {@code secrets_file}, or {@code properties_env}
    */
   public Map<String, SecretVariable> getSecretVariables(String key) {
     Map<String, SecretVariable> variables = new LinkedHashMap<>();
-    getMap(key)
-        .forEach(
-            (entry, name) -> variables.put(entry, createSecretVariable(key + "." + entry, name)));
+    Set<String> fileEntries =
+        key.equals("secrets_env") ? getMap("secrets_file").keySet() : Set.of();
+    for (String entry : Sets.union(getMap(key).keySet(), fileEntries)) {
+      String entryKey = key + "." + entry;
+      variables.put(
+          entry, findSecretVariable(entryKey).orElseThrow(() -> createMissingKeyError(entryKey)));
+    }
     return variables;
   }
 

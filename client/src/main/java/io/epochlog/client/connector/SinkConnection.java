@@ -36,6 +36,9 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
    */
   default void setClaimListener(Consumer<String> listener) {}
 
+  /** Called before {@link #claimVnodes}, for a sink that stores rejected rows as dead letters. */
+  default void setDeadLetterListener(DeadLetterListener listener) {}
+
   /**
    * Opens the connection and stores the claim's generation for each of its vnodes, with a write
    * that is ordered after every commit still in flight.

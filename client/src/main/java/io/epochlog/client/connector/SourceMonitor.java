@@ -14,4 +14,7 @@ public interface SourceMonitor {
    * @param warnings takes, on any thread, problems for the job's status
    */
   List<SplitProgress> handleCheckpoint(List<Split> splits, Consumer<String> warnings);
+
+  /** Called before {@link #handleCheckpoint}, for a source that writes dead letters. */
+  default void setDeadLetterListener(DeadLetterListener listener) {}
 }

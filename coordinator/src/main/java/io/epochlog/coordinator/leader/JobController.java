@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.leader;
 
-import io.epochlog.coordinator.write.WriteProtocol;
-import io.epochlog.coordinator.state.external.ExternalLog;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -16,6 +14,7 @@ import io.epochlog.coordinator.read.LogLocator;
 import io.epochlog.coordinator.read.ReadBudgetScheduler;
 import io.epochlog.coordinator.read.ReaderController;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.BacklogTrend;
@@ -23,6 +22,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.RateMeter;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.coordinator.write.WriteProtocol;
 import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.rpc.AssignmentPager;

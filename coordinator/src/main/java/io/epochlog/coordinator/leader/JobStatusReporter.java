@@ -12,16 +12,20 @@ import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.DeadLetterCount;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedCollection;
 
 /** Describes a job for the status. */
 final class JobStatusReporter {
+  private static final Duration DEAD_LETTER_WARNING_DURATION = Duration.ofMinutes(10);
+
   private final Term term;
   private final JobController job;
   private final LogState log;
@@ -80,6 +84,10 @@ final class JobStatusReporter {
     addWarnings(status);
     job.getSplits().describeSplits(status);
     log.getSinks().forEach(sink -> status.addSinks(describeSink(sink, blobs, detailed)));
+    addDeadLetterWarning(status, "the source", status.getDeadLetters());
+    for (SinkStatus sink : status.getSinksList()) {
+      addDeadLetterWarning(status, "sink " + sink.getName(), sink.getDeadLetters());
+    }
     if (detailed) {
       status.addAllNextSequences(log.getSaved().getSequences(log.getAllVnodes()));
     }
@@ -119,6 +127,19 @@ final class JobStatusReporter {
               + " bytes/s) is below the ingest ("
               + Math.round(job.getSavedBytesPerSecond())
               + " bytes/s), so a lagging sink cannot catch up");
+    }
+  }
+
+  private static void addDeadLetterWarning(
+      JobStatus.Builder status, String connectorName, DeadLetterCount letters) {
+    if (letters.getCount() > 0 && letters.getAgeMs() < DEAD_LETTER_WARNING_DURATION.toMillis()) {
+      status.addWarnings(
+          "%s has written %d dead letters, the last one %d s ago: %s"
+              .formatted(
+                  connectorName,
+                  letters.getCount(),
+                  Duration.ofMillis(letters.getAgeMs()).toSeconds(),
+                  letters.getLastReason()));
     }
   }
 

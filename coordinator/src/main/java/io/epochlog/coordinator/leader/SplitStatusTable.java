@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.DeadLetterTotal;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
@@ -29,12 +30,14 @@ final class SplitStatusTable {
 
   private final LogState log;
   private final EventLoop loop;
+  private final DeadLetterTotal deadLetters;
   private long measuredNanos;
   private SplitMeasurement measurement = SplitMeasurement.getDefaultInstance();
 
   SplitStatusTable(LogState log, EventLoop loop) {
     this.loop = loop;
     this.log = log;
+    deadLetters = new DeadLetterTotal(loop);
   }
 
   ReportSplitsResponse handleReport(ReportSplitsRequest report) {
@@ -45,6 +48,7 @@ final class SplitStatusTable {
           .setInputEnded(log.hasInputEnded())
           .build();
     }
+    deadLetters.recordReport(report.getMeasurement().getDeadLetters());
     if (report.getMeasurement().getEpoch() >= measurement.getEpoch()) {
       measurement = report.getMeasurement();
       measuredNanos = loop.getNanoTime();
@@ -54,6 +58,7 @@ final class SplitStatusTable {
 
   void describeSplits(JobStatus.Builder status) {
     status.addAllWarnings(measurement.getWarningsList());
+    deadLetters.findTotal().ifPresent(status::setDeadLetters);
     if (measurement.getSplitsCount() == 0) {
       return;
     }

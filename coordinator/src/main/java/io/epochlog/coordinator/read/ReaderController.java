@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.read;
 
+import io.epochlog.coordinator.term.DeadLetterTotal;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -78,6 +79,7 @@ public final class ReaderController {
   private final RewindFlagWithdrawal flagWithdrawal;
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
+  private final DeadLetterTotal deadLetters;
   private final ReadBudgetScheduler readBudget;
   private final ClaimAdmission admission;
   private final LogLocator locator;
@@ -110,6 +112,7 @@ public final class ReaderController {
     this.term = term;
     this.log = log;
     this.sink = sink;
+    deadLetters = new DeadLetterTotal(term.getLoop());
     this.workers = workers;
     this.backgroundCommands = backgroundCommands;
     retention = new RetentionController(term, log, sink, backgroundCommands);
@@ -323,6 +326,7 @@ public final class ReaderController {
   /** Adds the state of the sink tasks to {@code status}. */
   public void describeSinkTasks(SinkStatus.Builder status) {
     followGeneration();
+    deadLetters.findTotal().ifPresent(status::setDeadLetters);
     if (sink.getSpec().getConsumer()) {
       status
           .setState(sink.isPaused() ? "paused" : "running")
@@ -350,9 +354,8 @@ public final class ReaderController {
   }
 
   private void describeRunningSinkTasks(SinkStatus.Builder status) {
-    status
-        .setSinkTaskCount(sinkTasks.size())
-        .setState(sinkTasks.isEmpty() ? "starting" : "running");
+    status.setSinkTaskCount(sinkTasks.size());
+    status.setState(sinkTasks.isEmpty() ? "starting" : "running");
     sinkTasks.stream()
         .flatMap(SinkTaskSession::describeMissingActors)
         .forEach(status::addWaitingFor);
@@ -408,6 +411,7 @@ public final class ReaderController {
     }
     scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
     sinkTask.recordReport(report, truncations);
+    deadLetters.recordReport(report.getDeadLetters());
     if (!sink.getSpec().getCoordinated()) {
       retention.recordReport(sinkTask.getRange(), report);
     }

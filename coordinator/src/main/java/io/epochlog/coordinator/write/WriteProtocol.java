@@ -1,21 +1,22 @@
 package io.epochlog.coordinator.write;
 
-import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.rpc.proto.WriterAssignment;
-import io.epochlog.rpc.proto.PollWriterRequest;
-import io.epochlog.rpc.proto.VnodeRangeMessage;
-import io.epochlog.rpc.proto.PollWriterResponse;
-import io.epochlog.rpc.proto.ReportPhaseResponse;
-import io.epochlog.rpc.proto.WriterId;
-import io.epochlog.coordinator.phase.RejectionReason;
-import io.epochlog.rpc.proto.CheckpointRecord;
-import java.time.Duration;
-import io.epochlog.rpc.proto.WorkerIdentity;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.epochlog.rpc.proto.JobStatus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.epochlog.coordinator.phase.RejectionReason;
+import io.epochlog.coordinator.phase.ReportResult;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.PollWriterRequest;
+import io.epochlog.rpc.proto.PollWriterResponse;
+import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.ReportPhaseResponse;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
+import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.rpc.proto.WriterAssignment;
+import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The leader's side of one log's writers: a {@link WriterController} if the job has a source, and

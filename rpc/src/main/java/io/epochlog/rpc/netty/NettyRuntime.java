@@ -3,9 +3,10 @@ package io.epochlog.rpc.netty;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
+import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.TlsFiles;
-import io.epochlog.rpc.tls.Credentials;
+import io.epochlog.rpc.proto.NodeVersion;
 import io.netty.buffer.ByteBufAllocator;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -46,8 +47,7 @@ public final class NettyRuntime implements NodeRuntime {
     this.tls =
         files == null
             ? null
-            : new TlsContexts(
-                Credentials.readFiles(files, cluster.clusterId()), options.nativeLibraries());
+            : new TlsContexts(files, cluster.clusterId(), options.nativeLibraries());
   }
 
   @Override
@@ -120,6 +120,13 @@ public final class NettyRuntime implements NodeRuntime {
   @Override
   public int getProcessorCount() {
     return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  public NodeVersion describeNode() {
+    return tls == null
+        ? NodeVersions.CURRENT
+        : NodeVersions.CURRENT.toBuilder().setCertificate(tls.describeCertificate()).build();
   }
 
   @Override

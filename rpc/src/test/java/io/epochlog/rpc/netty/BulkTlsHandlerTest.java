@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.epochlog.rpc.config.TlsFiles;
 import io.epochlog.rpc.tls.CertificateAuthority;
-import io.epochlog.rpc.tls.Credentials;
 import io.epochlog.rpc.tls.Role;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,15 +30,16 @@ class BulkTlsHandlerTest {
   private final EmbeddedChannel client = new EmbeddedChannel();
   private final EmbeddedChannel server = new EmbeddedChannel();
 
+  @AutoClose("releaseContexts")
+  private TlsContexts tls;
+
   @BeforeEach
   void completeHandshake(@TempDir Path directory) throws IOException {
     assumeTrue(OpenSsl.isAvailable(), "BoringSSL loads");
-    Credentials credentials =
-        Credentials.readFiles(
-            CertificateAuthority.openOrCreate(directory, "cluster-a")
-                .issueCredentials(directory, "blob-0", Role.BLOB),
-            "cluster-a");
-    TlsContexts tls = new TlsContexts(credentials, true);
+    TlsFiles files =
+        CertificateAuthority.openOrCreate(directory, "cluster-a")
+            .issueCredentials(directory, "blob-0", Role.BLOB);
+    tls = new TlsContexts(files, "cluster-a", true);
     server.pipeline().addLast(tls.prepareServerHandlers(ByteBufAllocator.DEFAULT).get());
     client.pipeline().addLast(tls.createClientHandler(ByteBufAllocator.DEFAULT));
     while (!client.outboundMessages().isEmpty()) {

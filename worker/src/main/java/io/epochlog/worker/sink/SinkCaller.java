@@ -390,6 +390,7 @@ final class SinkCaller {
       table.setProgressListener(this::restartTimeout);
     }
     created.setClaimListener(this::startClaimStep);
+    created.setDeadLetterListener(sink.getDeadLetters());
     return sink.claimVnodes(created);
   }
 

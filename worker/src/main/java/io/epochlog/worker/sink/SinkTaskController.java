@@ -203,6 +203,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .addAllObservedCheckpoints(sinkTask.log().getObservedCheckpoints().listCheckpoints())
             .setProgress(committer.measureProgress());
     rateLimiter.measureDemand().ifPresent(report::setDemandedRowsPerSecond);
+    sink.getDeadLetters().findCount().ifPresent(report::setDeadLetters);
     sink.getUsage().completeReport(report);
     if (state instanceof AwaitingVerdict awaiting) {
       report.setClaim(awaiting.claim());

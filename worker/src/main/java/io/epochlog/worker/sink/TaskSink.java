@@ -17,6 +17,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.isolation.ConnectorThreads;
+import io.epochlog.client.isolation.DeadLetterCounter;
 import io.epochlog.client.memory.ConnectionMemory;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
@@ -53,6 +54,7 @@ final class TaskSink {
   private final ConnectorThreads threads;
   private final SinkTimeouts timeouts;
   private final ConnectionUsage usage;
+  private final DeadLetterCounter deadLetters;
   private volatile @Nullable Sink sink;
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean hasLockConflicts;
@@ -78,11 +80,17 @@ final class TaskSink {
     timeouts =
         new SinkTimeouts(sinkTask.getOptions(), sinkTask.assignment().getSink().getShardCount());
     usage = new ConnectionUsage(sinkTask.getLoop().getNanoTime());
+    deadLetters = new DeadLetterCounter(sinkTask.getLoop()::getNanoTime);
     recordedStore = sinkTask.assignment().getStore();
   }
 
   long getMinSequenceSum() {
     return sinkTask.log().getMinSequenceSum();
+  }
+
+  /** Thread-safe. */
+  DeadLetterCounter getDeadLetters() {
+    return deadLetters;
   }
 
   ConnectionUsage getUsage() {

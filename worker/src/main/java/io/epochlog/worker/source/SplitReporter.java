@@ -5,6 +5,7 @@ import io.epochlog.client.connector.SourceMonitor;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
 import io.epochlog.client.isolation.ConnectorFailures;
+import io.epochlog.client.isolation.DeadLetterCounter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
@@ -39,6 +40,7 @@ final class SplitReporter {
   private final SourceMonitor monitor;
   private final String logId;
   private final Duration interval;
+  private final DeadLetterCounter deadLetters;
 
   /** Null during a round. */
   private @Nullable ScheduledTask timer;
@@ -53,6 +55,7 @@ final class SplitReporter {
     coordinator = context.getCoordinator();
     caller = new SourceCaller(loop, resources, "source-monitor");
     logId = resources.logId();
+    deadLetters = new DeadLetterCounter(loop::getNanoTime);
   }
 
   void startReports() {
@@ -115,6 +118,7 @@ final class SplitReporter {
   /** Runs on the caller's thread. */
   private SplitMeasurement measureSplits(ReportSplitsResponse checkpoint) {
     List<Split> splits = checkpoint.getSplitsList().stream().map(JobSources::createSplit).toList();
+    monitor.setDeadLetterListener(deadLetters);
     Queue<String> warnings = new ConcurrentLinkedQueue<>();
     SplitMeasurement.Builder measurement =
         SplitMeasurement.newBuilder().setEpoch(checkpoint.getEpoch());
@@ -140,6 +144,7 @@ final class SplitReporter {
     }
     warnings.forEach(
         warning -> measurement.addWarnings(ConnectorFailures.truncateMessage(warning)));
+    deadLetters.findCount().ifPresent(measurement::setDeadLetters);
     return measurement.build();
   }
 }

@@ -29,7 +29,6 @@ record ValkeyOptions(
     KeyOrderOptions keyOrder,
     Optional<String> user,
     Optional<SecretVariable> passwordVariable,
-    Optional<Path> passwordFile,
     Optional<Path> caFile,
     int maxConnections,
     boolean recordsKeys) {
@@ -47,7 +46,6 @@ record ValkeyOptions(
             KeyOrderOptions.parse(options, schema),
             options.findString("user"),
             options.findSecretVariable("password_env"),
-            options.findString("password_file").map(_ -> options.getPath("password_file")),
             options.findString("ca_file").map(_ -> options.getPath("ca_file")),
             (int) options.getLong("max_connections", 4, 1, 1024),
             options.getFeatureLevel().isAtLeast(FeatureLevel.V0_5));
@@ -116,10 +114,6 @@ record ValkeyOptions(
         aggregation.isEmpty() || !keyOrder.hasVersion(),
         "version_column",
         "version_column requires mode upsert");
-    requireOption(
-        passwordVariable.isEmpty() || passwordFile.isEmpty(),
-        "password_file",
-        "set only one of password_env and password_file");
     requireOption(
         caFile.isEmpty() || shards.stream().allMatch(ServerAddress::usesTls),
         "ca_file",

@@ -107,10 +107,7 @@ final class ValkeySession implements AutoCloseable {
     return new Jedis(() -> connected, config.build());
   }
 
-  private Optional<String> readPassword() throws IOException, SinkException {
-    if (options.passwordFile().isPresent()) {
-      return Files.readString(options.passwordFile().get()).lines().findFirst();
-    }
+  private Optional<String> readPassword() throws SinkException {
     Optional<SecretVariable> variable = options.passwordVariable();
     if (variable.isPresent() && variable.get().findValue().isEmpty()) {
       throw new SinkException(

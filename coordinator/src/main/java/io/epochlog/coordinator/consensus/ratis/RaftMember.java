@@ -11,7 +11,6 @@ import io.epochlog.coordinator.consensus.storage.SnapshotStore;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.core.storage.DurableFiles;
-import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -368,7 +367,7 @@ final class RaftMember implements GroupJoiner.Member {
 
   private RaftResponse.Builder createResponse() {
     return RaftResponse.newBuilder()
-        .setNodeVersion(NodeVersions.CURRENT)
+        .setNodeVersion(context.ownVersion().get())
         .setBootId(context.bootId())
         .setVoteToken(context.voteGuard().getOwnToken())
         .setCaughtUp(caughtUp);

@@ -21,7 +21,6 @@ import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
-import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
@@ -266,7 +265,9 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
     Optional<String> evidence = monitor.findEvidence(id);
     NodeStatus.Builder status = NodeStatus.newBuilder();
     Optional.ofNullable(
-            id.equals(membership.self()) ? NodeVersions.CURRENT : context.peerVersions().get(id))
+            id.equals(membership.self())
+                ? context.ownVersion().get()
+                : context.peerVersions().get(id))
         .ifPresent(status::setVersion);
     return status
         .setId(id.value())

@@ -1,13 +1,9 @@
 package io.epochlog.coordinator.write.external;
 
-import io.epochlog.coordinator.write.WriteProtocol;
-import io.epochlog.rpc.proto.CheckpointRecord;
-import com.google.common.collect.Comparators;
-import io.epochlog.core.id.Epoch;
-import java.util.SequencedCollection;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.ExtentVerifier;
@@ -22,12 +18,15 @@ import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.WriteProtocol;
 import io.epochlog.coordinator.write.WriterOwners;
 import io.epochlog.coordinator.write.WriterPolls;
 import io.epochlog.coordinator.write.WriterSession;
+import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobConstraint;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExternalCheckpoint;
@@ -44,6 +43,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.CheckpointReadingSource;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MemoryAccount;
@@ -205,6 +206,11 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
   @Override
   public Optional<SourceMonitor> getMonitor() {
     return Optional.of(this);
+  }
+
+  @Override
+  public void setDeadLetterListener(DeadLetterListener listener) {
+    topics.forEach(topic -> topic.getDeadLetterPublisher().setListener(listener));
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectionQuota;
+import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
@@ -79,6 +80,8 @@ public final class SqlSinkConnection implements SinkConnection {
   private @Nullable LaterWriterCheck laterWriterCheck;
   private @Nullable ProgressStore progress;
   private @Nullable TargetTable target;
+  private @Nullable DeadLetterTable deadLetters;
+  private DeadLetterListener deadLetterListener = (_, _) -> {};
   private @Nullable UpdatePairer updatePairer;
   private @Nullable Supplier<KeyOrderRule> keyOrderRules;
 
@@ -109,6 +112,11 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public void setMemoryLimit(long limitBytes) {
     maxBufferHeapBytes = limitBytes - FIXED_BYTES;
+  }
+
+  @Override
+  public void setDeadLetterListener(DeadLetterListener listener) {
+    deadLetterListener = listener;
   }
 
   @Override
@@ -362,7 +370,6 @@ public final class SqlSinkConnection implements SinkConnection {
     boolean hasCommittedRows = history.isPresent() && history.get().hasCommittedRows();
     catalog.prepareTarget(table, initialColumnCount, hasCommittedRows);
     TableName deadLetterTable = null;
-    DeadLetterTable deadLetters = null;
     if (options.deadLetterTable() != null) {
       deadLetterTable = catalog.resolveName(options.deadLetterTable());
       deadLetters = new DeadLetterTable(opened, deadLetterTable, claim, store, session);
@@ -446,6 +453,9 @@ public final class SqlSinkConnection implements SinkConnection {
     // This commits. Connection.commit would make the SQLite driver take the write lock again.
     requireNonNull(connection).setAutoCommit(true);
     session.verifyCommit();
+    if (deadLetters != null) {
+      deadLetters.reportCommit(deadLetterListener);
+    }
   }
 
   /** Rolls back at once, so that no later call can commit a part of the failed transaction. */

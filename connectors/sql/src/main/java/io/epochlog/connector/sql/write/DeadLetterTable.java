@@ -1,6 +1,7 @@
 package io.epochlog.connector.sql.write;
 
 import com.google.common.collect.Maps;
+import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkClaim;
@@ -42,6 +43,8 @@ public final class DeadLetterTable {
   private final SqlSession session;
   private final boolean storesUnicode;
   private boolean isReadable;
+  private long uncommittedCount;
+  private String lastReason = "";
 
   /**
    * By vnode, the ascending sequences of letters beyond the claim's progress, which a restore
@@ -120,8 +123,21 @@ public final class DeadLetterTable {
         .formatted(table, String.join(", ", COLUMN_NAMES), values);
   }
 
-  /** Inserts the letter of {@code row}, unless the table has it. */
-  void insertRow(RowBuffer buffer, int row, String reason) throws SQLException, SinkException {
+  /** Passes the letters of the transaction that has just committed to {@code listener}. */
+  public void reportCommit(DeadLetterListener listener) {
+    if (uncommittedCount > 0) {
+      listener.recordLetters(uncommittedCount, lastReason);
+      uncommittedCount = 0;
+    }
+  }
+
+  /**
+   * Inserts the letter of {@code row}, unless the table has it.
+   *
+   * @param detail the database's own message, which may quote the row, so only the letter has it
+   */
+  void insertRow(RowBuffer buffer, int row, String reason, String detail)
+      throws SQLException, SinkException {
     RowBatch rows = buffer.getRows();
     if (!isReadable && claim.wasRewound()) {
       throw new SinkException(
@@ -146,7 +162,8 @@ public final class DeadLetterTable {
           rows.getVnode(row),
           rows.getSequence(row),
           RowBuffer.getOperationName(rows.getOperation(row)),
-          escapeText(reason.replace('\0', ' ')),
+          escapeText(
+              (reason.contains(detail) ? reason : reason + ": " + detail).replace('\0', ' ')),
           escapeText(JSON_MAPPER.writeValueAsString(values)));
       if (statement.executeUpdate() != 1) {
         throw new SinkException(
@@ -157,6 +174,8 @@ public final class DeadLetterTable {
       }
     }
     session.recordDeadLetter();
+    uncommittedCount++;
+    lastReason = reason;
   }
 
   /** A character that the database's encoding lacks may be why the row was rejected. */

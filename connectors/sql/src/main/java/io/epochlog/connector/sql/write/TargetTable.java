@@ -201,10 +201,8 @@ public final class TargetTable {
       return;
     }
     String reason = policy.explainDeadLetter(rows, rowIndexes[0], error, deadLetters != null);
-    // The database's own message may quote the row, so it is stored only beside that row.
     String detail = String.valueOf(Throwables.getRootCause(error).getMessage());
-    requireNonNull(deadLetters)
-        .insertRow(rows, rowIndexes[0], reason.contains(detail) ? reason : reason + ": " + detail);
+    requireNonNull(deadLetters).insertRow(rows, rowIndexes[0], reason, detail);
     retainChanges();
   }
 

@@ -22,6 +22,7 @@ public final class DeadLetterFactory {
   static final String PARTITION_HEADER = "epochlog.partition";
   static final String OFFSET_HEADER = "epochlog.offset";
   static final String OMITTED_HEADER = "epochlog.omitted";
+  private static final String ERROR_HEADER = "epochlog.error";
   private static final VnodeRange VNODES = new VnodeRange(0, 1);
   private static final int MAX_ERROR_LENGTH = 500;
 
@@ -56,7 +57,7 @@ public final class DeadLetterFactory {
     RecordChunk.Entry entry = chunk.getEntry(index);
     List<Header> headers = chunk.getHeaders(index);
     headers.add(createHeader("epochlog.timestamp", entry.timestampMillis()));
-    headers.add(createHeader("epochlog.error", Ascii.truncate(error, MAX_ERROR_LENGTH, "...")));
+    headers.add(createHeader(ERROR_HEADER, Ascii.truncate(error, MAX_ERROR_LENGTH, "...")));
     addPosition(headers, partition, entry.offset());
     return new ProducerRecord<>(
         options.deadLetters().topic(),
@@ -73,6 +74,13 @@ public final class DeadLetterFactory {
         createHeader(OMITTED_HEADER, "the record is not available, and accept_loss covers it"));
     addPosition(headers, partition, offset);
     return new ProducerRecord<>(options.deadLetters().topic(), null, (byte[]) null, null, headers);
+  }
+
+  static String getReason(ProducerRecord<byte[], byte[]> letter) {
+    Header error = letter.headers().lastHeader(ERROR_HEADER);
+    return error == null
+        ? "the rejected record is not available"
+        : new String(error.value(), StandardCharsets.UTF_8);
   }
 
   static Header createHeader(String name, Object value) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.format.DecoderUnavailableException;
 import io.epochlog.connector.kafka.common.KafkaErrors;
@@ -32,6 +33,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the records that a completed checkpoint lists as {@link PendingDeadLetters} to the
@@ -61,6 +63,7 @@ public final class DeadLetterPublisher {
   private final Set<DeadLetterBackups.Origin> lostLetters = ConcurrentHashMap.newKeySet();
 
   private volatile long refreshNanos = System.nanoTime();
+  private volatile DeadLetterListener listener = (_, _) -> {};
 
   public DeadLetterPublisher(ConnectorOptions selected, Schema schema) {
     options = KafkaOptions.parse(selected);
@@ -78,6 +81,10 @@ public final class DeadLetterPublisher {
             ? KafkaOptions.parse(clientOptions.withOption("topic", options.deadLetters().topic()))
             : options;
     this.schema = schema;
+  }
+
+  public void setListener(DeadLetterListener letterListener) {
+    listener = letterListener;
   }
 
   /** Publishes the letters of {@code splits}, which are all partitions of the topic. */
@@ -181,7 +188,8 @@ public final class DeadLetterPublisher {
       Map<Integer, Long> visibleEnds = Map.copyOf(ends);
       removePublished(pending, ends);
       producer.beginTransaction();
-      new Batch(producer, pending, ends).sendLetters(admin);
+      Batch batch = new Batch(producer, pending, ends);
+      batch.sendLetters(admin);
       Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
       ends.forEach(
           (partition, end) ->
@@ -190,6 +198,9 @@ public final class DeadLetterPublisher {
                   new OffsetAndMetadata(end, visibleEnds.getOrDefault(partition, 0L).toString())));
       producer.sendOffsetsToTransaction(offsets, createGroupMetadata());
       producer.commitTransaction();
+      if (batch.lastLetter != null) {
+        listener.recordLetters(batch.letterCount, DeadLetterFactory.getReason(batch.lastLetter));
+      }
       return !ends.equals(visibleEnds);
     } finally {
       // The next producer, or the transaction's timeout, aborts an open transaction.
@@ -259,6 +270,8 @@ public final class DeadLetterPublisher {
     private final Stopwatch sending = Stopwatch.createUnstarted();
     private boolean timedOut;
     private long unflushedBytes;
+    private long letterCount;
+    private @Nullable ProducerRecord<byte[], byte[]> lastLetter;
 
     Batch(
         KafkaProducer<byte[], byte[]> producer,
@@ -353,6 +366,8 @@ public final class DeadLetterPublisher {
     private void sendLetter(int partition, long offset, ProducerRecord<byte[], byte[]> letter) {
       // A failed send fails the commit.
       var _ = producer.send(letter);
+      letterCount++;
+      lastLetter = letter;
       unflushedBytes += DeadLetterProducers.estimateBytes(letter);
       if (unflushedBytes > DeadLetterProducers.MAX_UNFLUSHED_BYTES) {
         producer.flush();
