@@ -87,6 +87,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Small commits in the SQL sinks](decisions/sql-small-commits.md)
 - [Tables that lose, skip or quote rows](decisions/sql-table-checks.md)
 - [Audit of the state machine against release 0.4.0](decisions/state-machine-audit-0.5.0.md)
+- [Rolling upgrades start from the previous release only](decisions/supported-upgrades.md)
 - [A SQL target records its writers](decisions/table-ownership.md)
 - [Progress on every attempt](decisions/transaction-size.md)
 - [Transport](decisions/transport.md)
@@ -117,11 +118,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Testing the three failures that appear at scale](measurements/failures-at-scale.md)
 - [The full-scale run](measurements/full-scale-run.md)
 - [The fraud pipeline at full size](measurements/full-size-pipeline.md)
+- [A generator job on 318 machines](measurements/generator-at-scale.md)
 - [Speed of the file source and the SQL sinks](measurements/interface-speed.md)
 - [The Kafka baseline](measurements/kafka-baseline.md)
 - [The Kafka driver starved its own producers](measurements/kafka-driver-starvation.md)
 - [The CPU cost of fetching from Kafka](measurements/kafka-fetch-cost.md)
 - [Comparing the keyed job with a Kafka consumer](measurements/keyed-benchmark.md)
+- [Why a one-core leader collapses after a failover](measurements/leader-collapse.md)
 - [LogReader against Fluss's scanner](measurements/log-reader-and-fluss.md)
 - [Failover of a one-core coordinator with many jobs](measurements/one-core-failover.md)
 - [Repeated tests, planted faults and earlier scripts](measurements/repeated-checks-of-0.5.0.md)
@@ -129,6 +132,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Rows per core-second](measurements/rows-per-core.md)
 - [What a 50 ms interval costs](measurements/short-intervals.md)
 - [Time bounds after the fixes of 0.5.0](measurements/time-bounds-of-0.5.0.md)
+- [Where the time goes at full size (`e85b3ebb`, release 0.5.0)](measurements/time-table-0.5.0.md)
 
 ## bugs/administration
 

@@ -69,7 +69,7 @@ At saturation the blob nodes are the limit, with 80 to 90% of their cores busy o
 - The shortest recent append failed as a base: a queue that never drains raises it, and the target went back to its ceiling of 500 ms.
 - I expected fewer switches to raise throughput by a fifth. They did not.
 - The maxima of the last three rows all lie in a job's first 6 s. The limit grew while few writers had started, so `6fd2367` lets it grow only while it is in use.
-  Its runs are in [performance at scale](../../docs/performance-at-scale.md#saturation).
+  Its runs are in [performance at scale](generator-at-scale.md#saturation).
 - The cost: at saturation a frozen blob node is left after up to 1.2 s, and not 300 ms. [Keepalives](failover-under-load.md) later removed that.
 
 On one machine, `epochlog bench --rate max` on four shared cores gave 3.3M and 2.0M rows/s before these changes, and 2.0M, 1.9M, 1.7M and 1.9M after. The machine's load was

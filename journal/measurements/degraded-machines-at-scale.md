@@ -2,7 +2,7 @@
 
 The problem: hold the health model, the leadership policy and two-zone writes to their bounds on separate one-core
 machines, with default settings. The last run's figures are in
-[performance at scale](../../docs/performance-at-scale.md#degraded-machines). Each fault ran once.
+[performance at scale](generator-at-scale.md#degraded-machines). Each fault ran once.
 
 ## Attempts
 
