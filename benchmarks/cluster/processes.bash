@@ -7,10 +7,10 @@ list_processes() {
   awk "\$1 ~ /^($1)\$/ { print $2 }" "$deployment/processes"
 }
 
-# Runs a command in the background. $1 names its log and its pid file.
+# Runs a command in the background, in a process group of its own. $1 names its log and its pid file.
 start_daemon() {
   if is_running "$1"; then return; fi
-  nohup "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
+  setsid "${@:2}" >>"$logs/$1.log" 2>&1 </dev/null &
   echo $! >"$logs/$1.pid"
 }
 
@@ -23,6 +23,14 @@ is_running() {
 stop_daemon() {
   if is_running "$1"; then kill -s "$2" "$(<"$logs/$1.pid")"; fi
   while is_running "$1"; do sleep 0.1; done
+}
+
+# Ends the named daemons with their children.
+stop_daemon_groups() {
+  local name
+  for name in "$@"; do
+    if is_running "$name"; then kill -- "-$(<"$logs/$name.pid")"; fi
+  done
 }
 
 # $1 is "current" or "previous".

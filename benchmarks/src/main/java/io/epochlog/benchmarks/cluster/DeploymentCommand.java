@@ -1,11 +1,11 @@
 package io.epochlog.benchmarks.cluster;
 
-import com.google.common.base.Preconditions;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
-import io.epochlog.cli.bench.CommitTracker;
 import io.epochlog.cli.bench.EventProducer;
 import io.epochlog.cli.bench.EventTopic;
+import io.epochlog.cli.bench.OnlineStore;
 import io.epochlog.cli.bench.SinkObserver;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.FeatureTable;
@@ -19,13 +19,19 @@ import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartitionInfo;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,9 +39,15 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
-/** The steps of {@code benchmarks/cluster/control} that need the generator. Each prints JSON. */
+/**
+ * The steps of {@code benchmarks/cluster/control} that need the generator. They print JSON or CSV.
+ */
 @Command(name = "control")
 public final class DeploymentCommand {
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration FRESHNESS_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int WARM_UP_POLL_COUNT = 300;
+
   @Option(names = "--deployment", required = true)
   private Path directory = Path.of("");
 
@@ -90,15 +102,19 @@ public final class DeploymentCommand {
     try (Admin admin = topic.createAdmin();
         EventProducer producer = new EventProducer(topic, schedule, topic.fetchEndOffsets(admin))) {
       producer.startThreads(deployment.getPartitions(processId), 1);
+      VnodeRange partitions = deployment.getPartitions(processId);
       while (true) {
+        long lagMillis = 0;
+        for (int poll = 0; poll < 10; poll++) {
+          Polling.sleepFor(Duration.ofMillis(100));
+          lagMillis = Math.max(lagMillis, producer.getAcknowledgementLagMillis(partitions));
+        }
         producer.checkSending();
         printJson(
             ImmutableMap.of(
-                "time_ms",
-                System.currentTimeMillis(),
-                "lag_ms",
-                producer.getLagMillis(deployment.getPartitions(processId))));
-        Polling.sleepFor(Duration.ofSeconds(1));
+                "time_ms", System.currentTimeMillis(),
+                "lag_ms", producer.getLagMillis(partitions),
+                "acknowledgement_lag_ms", lagMillis));
       }
     }
   }
@@ -132,38 +148,63 @@ public final class DeploymentCommand {
   }
 
   @Command(name = "freshness")
-  void measureFreshness(@Parameters long startSeconds, @Parameters Duration duration)
+  void recordFreshness(
+      @Parameters String processId, @Parameters long startSeconds, @Parameters Duration duration)
       throws IOException, SQLException {
     Deployment deployment = new Deployment(directory);
-    CommitTracker commits =
-        new CommitTracker(
-            deployment.createSource(startSeconds).getSchedule(), deployment.getPartitionCount());
     JobStatus job = fetchStatus();
-    int vnodeCount = job.getSpec().getVnodeCount();
-    try (SinkObserver observer =
-        new SinkObserver(
-            deployment.createOnlineStore().openProgress(job),
-            deployment.createTopic().rows(),
-            commits,
-            vnodeCount)) {
-      // The first poll finds all earlier rows, and the next ones are slow until they are compiled.
-      Polling.waitUntil(
-          Duration.ofMinutes(1), Duration.ofMillis(100), () -> commits.getRowCount() > 0);
-      Polling.sleepFor(Duration.ofSeconds(3));
-      commits.setMeasuringFreshness(true);
-      Polling.sleepFor(duration);
-      observer.checkPolling();
+    InputRows input = deployment.createTopic().rows();
+    long[] rowCounts = new long[job.getSpec().getVnodeCount()];
+    PrintWriter output = new PrintWriter(System.out, false, StandardCharsets.US_ASCII);
+    try (SinkObserver.ProgressReader progress =
+        deployment.createOnlineStore().openProgress(job, List.of(Deployment.getIndex(processId)))) {
+      // The first polls are slow until they are compiled.
+      for (int poll = 0; poll < WARM_UP_POLL_COUNT; poll++) {
+        progress.updateRowCounts(rowCounts);
+        Polling.sleepFor(FRESHNESS_POLL_INTERVAL);
+      }
+      FreshnessRecorder recorder =
+          new FreshnessRecorder(
+              deployment.createSource(startSeconds).getSchedule(),
+              deployment.getPartitions(processId),
+              input.sumBySplit(rowCounts),
+              output);
+      long endMillis = System.currentTimeMillis() + duration.toMillis();
+      while (System.currentTimeMillis() < endMillis) {
+        progress.updateRowCounts(rowCounts);
+        recorder.recordRows(System.currentTimeMillis(), input.sumBySplit(rowCounts));
+        Polling.sleepFor(FRESHNESS_POLL_INTERVAL);
+      }
+      recorder.recordMissingRows(System.currentTimeMillis());
+    } finally {
+      output.flush();
     }
-    Preconditions.checkState(
-        !commits.getFreshness().isEmpty(), "the online store committed no row");
-    printJson(
-        ImmutableMap.of(
-            "end_time_ms",
-            System.currentTimeMillis(),
-            "seconds",
-            duration.toSeconds(),
-            "freshness_ms",
-            commits.getFreshness().computeSummary()));
+  }
+
+  @Command(name = "record-placement")
+  void recordPlacement() throws IOException, ExecutionException, InterruptedException {
+    List<TopicPartitionInfo> partitions;
+    try (Admin admin = new Deployment(directory).createTopic().createAdmin()) {
+      partitions =
+          Iterables.getOnlyElement(
+                  admin.describeTopics(List.of(EventTopic.NAME)).allTopicNames().get().values())
+              .partitions();
+    }
+    try (AdminClient admin = createAdminClient()) {
+      List<SortedSet<String>> recorded = List.of();
+      while (true) {
+        List<SortedSet<String>> current =
+            Placement.listProcessesByPartition(
+                admin.getDetailedJobStatus(Deployment.JOB_NAME), OnlineStore.SINK_NAME, partitions);
+        if (!current.equals(recorded)) {
+          printJson(
+              ImmutableMap.of(
+                  "time_ms", System.currentTimeMillis(), "processes_by_partition", current));
+          recorded = current;
+        }
+        Polling.sleepFor(Duration.ofSeconds(1));
+      }
+    }
   }
 
   @Command(name = "reference")
@@ -179,10 +220,14 @@ public final class DeploymentCommand {
   }
 
   private JobStatus fetchStatus() {
-    try (AdminClient admin =
-        AdminClient.create(ClusterConfig.readFile(directory.resolve("client.yaml")))) {
+    try (AdminClient admin = createAdminClient()) {
       return admin.getDetailedJobStatus(Deployment.JOB_NAME);
     }
+  }
+
+  private AdminClient createAdminClient() {
+    return AdminClient.create(
+        ClusterConfig.readFile(directory.resolve("client.yaml")), ADMIN_TIMEOUT);
   }
 
   private static void printJson(Map<String, ?> fields) {

@@ -36,6 +36,7 @@ public final class EventProducer implements AutoCloseable {
   private final InputRows input;
   private final OfferSchedule schedule;
   private final AtomicLongArray sentRowCounts;
+  private final AtomicLongArray acknowledgedRowCounts;
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile IntToLongFunction rowLimits = _ -> Long.MAX_VALUE;
@@ -47,6 +48,7 @@ public final class EventProducer implements AutoCloseable {
     this.input = topic.rows();
     this.schedule = schedule;
     this.sentRowCounts = new AtomicLongArray(endOffsets);
+    this.acknowledgedRowCounts = new AtomicLongArray(endOffsets);
   }
 
   /** Starts {@code threadCount} threads, each with a Kafka client and a part of the partitions. */
@@ -80,13 +82,21 @@ public final class EventProducer implements AutoCloseable {
 
   /** Returns how long the oldest unsent row of {@code partitions} has been due. */
   public long getLagMillis(VnodeRange partitions) {
+    return computeLagMillis(partitions, sentRowCounts);
+  }
+
+  /** Like {@link #getLagMillis}, for the oldest row that Kafka has not acknowledged. */
+  public long getAcknowledgementLagMillis(VnodeRange partitions) {
+    return computeLagMillis(partitions, acknowledgedRowCounts);
+  }
+
+  private long computeLagMillis(VnodeRange partitions, AtomicLongArray rowCounts) {
     long nowMillis = System.currentTimeMillis();
     return IntStream.range(partitions.start(), partitions.end())
         .filter(_ -> schedule.isPaced() && !closed)
         .mapToLong(
             partition ->
-                nowMillis
-                    - schedule.getOfferTimeMicros(partition, sentRowCounts.get(partition)) / 1000)
+                nowMillis - schedule.getOfferTimeMicros(partition, rowCounts.get(partition)) / 1000)
         .reduce(0, Math::max);
   }
 
@@ -139,8 +149,10 @@ public final class EventProducer implements AutoCloseable {
             byte[] key = InputRows.getToken(rows, row).toString().getBytes(US_ASCII);
             client.send(
                 new ProducerRecord<>(EventTopic.NAME, key, topic.encodeValue(rows, row)),
-                (_, error) -> {
-                  if (error != null) {
+                (record, error) -> {
+                  if (error == null) {
+                    acknowledgedRowCounts.setRelease(partition, record.offset() + 1);
+                  } else {
                     failure.compareAndSet(null, error);
                   }
                 });

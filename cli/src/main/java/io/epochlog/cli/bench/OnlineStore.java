@@ -1,5 +1,6 @@
 package io.epochlog.cli.bench;
 
+import com.google.common.collect.Maps;
 import io.epochlog.cli.verify.CardFeatures;
 import io.epochlog.cli.verify.CheckResult;
 import io.epochlog.cli.verify.FeatureComparison;
@@ -29,7 +30,7 @@ import redis.clients.jedis.resps.ScanResult;
  * @param urls one for each shard
  */
 public record OnlineStore(List<String> urls, long minAmountCents) {
-  private static final String SINK_NAME = "online";
+  public static final String SINK_NAME = "online";
   private static final String KEY_PREFIX = "card:";
   private static final int TIMEOUT_MILLIS = 60_000;
   private static final int KEYS_PER_SCAN = 5000;
@@ -46,13 +47,20 @@ public record OnlineStore(List<String> urls, long minAmountCents) {
 
   /** Connects to every shard, to read the progress of this sink of {@code job}. */
   public SinkObserver.ProgressReader openProgress(JobStatus job) {
+    return openProgress(job, IntStream.range(0, urls.size()).boxed().toList());
+  }
+
+  /** Like the other overload, for only the shards with {@code shardIndexes}. */
+  public SinkObserver.ProgressReader openProgress(JobStatus job, List<Integer> shardIndexes) {
     SinkStatus sink =
         job.getSinksList().stream()
             .filter(candidate -> candidate.getName().equals(SINK_NAME))
             .findFirst()
             .orElseThrow();
     return new ShardProgress(
-        urls.stream().map(OnlineStore::openClient).toList(), SinkId.parse(sink.getSinkId()));
+        Maps.toMap(shardIndexes, index -> openClient(urls.get(index))),
+        urls.size(),
+        SinkId.parse(sink.getSinkId()));
   }
 
   /** Compares every card of {@code shard} with the first {@code rowCounts} rows of its splits. */
@@ -107,29 +115,28 @@ public record OnlineStore(List<String> urls, long minAmountCents) {
   }
 
   /** Reads all shards at once, so that their round trips do not add up. */
-  private record ShardProgress(List<Jedis> clients, SinkId sinkId)
+  private record ShardProgress(Map<Integer, Jedis> clients, int shardCount, SinkId sinkId)
       implements SinkObserver.ProgressReader {
     @Override
     public void updateRowCounts(long[] rowCounts) {
       VnodeRange vnodes = new VnodeRange(0, rowCounts.length);
-      IntStream.range(0, clients.size())
-          .boxed()
+      clients.entrySet().stream()
           .gather(
               Gatherers.mapConcurrent(
                   clients.size(),
                   shard ->
                       ValkeySink.readProgress(
-                          clients.get(shard),
+                          shard.getValue(),
                           sinkId,
                           KEY_PREFIX,
-                          vnodes.getPart(shard, clients.size()))))
+                          vnodes.getPart(shard.getKey(), shardCount))))
           .flatMap(List::stream)
           .forEach(progress -> rowCounts[progress.vnode()] = Math.max(0, progress.nextSequence()));
     }
 
     @Override
     public void close() {
-      clients.forEach(Jedis::close);
+      clients.values().forEach(Jedis::close);
     }
   }
 }

@@ -2,6 +2,8 @@ package io.epochlog.coordinator.leader;
 
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.blobs.BlobService;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
@@ -11,13 +13,17 @@ import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.rpc.KeyOrderChecks;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.DeadLetterCount;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.RangeOwner;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkStatus;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.SequencedCollection;
@@ -90,8 +96,19 @@ final class JobStatusReporter {
     }
     if (detailed) {
       status.addAllNextSequences(log.getSaved().getSequences(log.getAllVnodes()));
+      status.addAllWriters(listOwners(plan));
     }
     return status.build();
+  }
+
+  private static List<RangeOwner> listOwners(Plan plan) {
+    List<RangeOwner> owners = new ArrayList<>();
+    for (ActorGroup group : plan.getGroupsList()) {
+      RangeOwner.Builder owner = RangeOwner.newBuilder().setWorker(group.getWorker().getNodeId());
+      owner.setVnodes(VnodeRanges.toMessage(PhasePlan.getGroupRange(group)));
+      owners.add(owner.build());
+    }
+    return owners;
   }
 
   private boolean isFinished() {
@@ -185,6 +202,7 @@ final class JobStatusReporter {
       status.setTruncation(sink.getTruncationPoints(log.getAllVnodes()));
       status.setReleased(sink.getReleasedPoints(log.getAllVnodes()));
       status.setConnector(sink.getSpec().getConnector());
+      status.addAllSinkTasks(listOwners(sink.getReaders().getPlan()));
     }
     return status.build();
   }
