@@ -1,12 +1,10 @@
 package io.epochlog.client.connector;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A replayable input, divided into splits. Thread-safe. */
@@ -120,13 +118,6 @@ public interface Source {
    * creates them again from their offsets.
    */
   default void setMemoryAccount(MemoryAccount account) {}
-
-  /**
-   * Sets, before the first reader is created, a thread-safe supplier of the checkpoint interval. No
-   * sink gets a row before its checkpoint, so the source may batch its requests over a part of that
-   * time.
-   */
-  default void setCheckpointInterval(Supplier<Duration> interval) {}
 
   /** Returns what reports the lag of this source's splits. */
   default Optional<SourceMonitor> getMonitor() {

@@ -13,6 +13,7 @@ import io.epochlog.worker.source.SourceActor.PollOutcome;
 import io.epochlog.worker.source.SourceActor.PollResult;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.NavigableSet;
@@ -76,6 +77,8 @@ final class ActorScheduler {
   private int pollingTurnCount;
   private int unflushedActorCount;
   private @Nullable Runnable onFlushed;
+  private final List<Runnable> drainCallbacks = new ArrayList<>();
+  private int undrainedActorCount;
   private @Nullable ScheduledTask timer;
   private long timerNanos;
   private long burstStartNanos = NO_BURST;
@@ -146,10 +149,12 @@ final class ActorScheduler {
     segmentBytes = 0;
     long inlineBytes = SMALL_SEGMENT_BYTES;
     onFlushed = null;
+    drainCallbacks.clear();
     for (ScheduledActor actor : actors) {
       saturated |= actor.saturated && !throttled;
       actor.saturated = actor.hasInput();
       actor.flushDue = false;
+      actor.drainDue = false;
       long bufferedBytes =
           actor.running || actor.urgent ? Long.MAX_VALUE : actor.actor.getBufferedBytes();
       if (bufferedBytes <= inlineBytes) {
@@ -163,6 +168,32 @@ final class ActorScheduler {
     throttled = false;
     dispatchTasks();
     return saturated;
+  }
+
+  /**
+   * Polls each actor until it has no input left, and then runs {@code callback}. An actor that has
+   * been behind since the last barrier is not awaited.
+   */
+  synchronized void requestDrain(Runnable callback) {
+    drainCallbacks.add(callback);
+    undrainedActorCount = 0;
+    for (ScheduledActor actor : actors) {
+      if (actor.pollState == PollState.SLEEPING && actor.inputAnnounced) {
+        sleepingActors.remove(actor);
+        makeReady(actor);
+      }
+      actor.drainDue = actor.hasInput() && !actor.saturated && writer.hasCredit();
+      undrainedActorCount += actor.drainDue ? 1 : 0;
+    }
+    completeDrain();
+    dispatchTasks();
+  }
+
+  private void completeDrain() {
+    if (undrainedActorCount == 0) {
+      drainCallbacks.forEach(Runnable::run);
+      drainCallbacks.clear();
+    }
   }
 
   /** Polls the sleeping actors once more, flushes every actor, and then runs {@code callback}. */
@@ -372,7 +403,16 @@ final class ActorScheduler {
     allowance.returnRows(requireNonNull(turn.poll()).maxRowCount() - result.rowCount());
     memory.recordPoll(result.rowCount());
     scheduleNextPoll(turn.actor(), result);
-    wakeIfInputAnnounced(turn.actor());
+    ScheduledActor actor = turn.actor();
+    if (actor.drainDue) {
+      actor.renewEarlyWake();
+    }
+    wakeIfInputAnnounced(actor);
+    if (actor.drainDue && !actor.hasInput()) {
+      actor.drainDue = false;
+      undrainedActorCount--;
+      completeDrain();
+    }
   }
 
   private int getMaxPollCount() {

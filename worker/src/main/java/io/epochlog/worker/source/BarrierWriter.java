@@ -75,7 +75,6 @@ final class BarrierWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final SegmentWriter segments;
   private final WriterPositionTracker position;
-  private final BarrierIntervalMeter barrierInterval;
   private final EarlyFlushTimer earlyFlush;
   private final SegmentSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
@@ -96,14 +95,12 @@ final class BarrierWriter implements AutoCloseable {
       WriterContext context,
       WriterAssignment assignment,
       SegmentSchedule.Entry schedule,
-      BarrierIntervalMeter barrierInterval,
       Listener listener) {
     this.schedule = schedule;
 
     this.assignment = assignment;
     this.listener = listener;
     position = new WriterPositionTracker(assignment);
-    this.barrierInterval = barrierInterval;
     PhaseId phase = assignment.getStartPhase();
     session =
         new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
@@ -131,6 +128,11 @@ final class BarrierWriter implements AutoCloseable {
     if (statusCheckScheduled.compareAndSet(false, true)) {
       loop.schedule(STATUS_DELAY, this::checkInputStatus);
     }
+  }
+
+  /** See {@link EarlyFlushTimer#shortenLead}. */
+  void shortenFlushLead() {
+    earlyFlush.shortenLead();
   }
 
   /** Tells the coordinator of the source's splits, and runs {@code onAccepted} once it has them. */
@@ -180,7 +182,6 @@ final class BarrierWriter implements AutoCloseable {
 
   private void startBarrier() {
     schedule.startSegment(loop.getNanoTime());
-    barrierInterval.recordBarrier(loop.getNanoTime());
     barrierEpoch = announcedEpoch;
     earlyFlush.recordBarrier();
     saturated = listener.handleBarrier(barrierEpoch);

@@ -6,9 +6,7 @@ import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SourceMonitor;
 import io.epochlog.core.block.BlockKey;
-import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +24,11 @@ record CreatedSource(
       Source connector,
       MemoryAccount account,
       CheckpointReader checkpoints,
-      Supplier<Duration> checkpointInterval,
       @Nullable BlockKey key) {
     if (connector instanceof CheckpointReadingSource reading) {
       reading.setCheckpointReader(checkpoints);
     }
     connector.setMemoryAccount(account);
-    connector.setCheckpointInterval(checkpointInterval);
     return new CreatedSource(
         connector, connector.isSelfPaced(), connector.canAddSplits(), connector.getMonitor(), key);
   }

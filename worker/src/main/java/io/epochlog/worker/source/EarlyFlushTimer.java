@@ -16,9 +16,10 @@ final class EarlyFlushTimer {
   private static final long MAX_LEAD_NANOS = Duration.ofMillis(250).toNanos();
 
   private final EventLoop loop;
-  private final long maxLeadNanos;
   private final Runnable flush;
   private @Nullable ScheduledTask timer;
+  private long maxLeadNanos;
+  private long marginNanos = MARGIN_NANOS;
   private long estimateNanos = INITIAL_ESTIMATE_NANOS;
   private long startNanos;
   private boolean started;
@@ -30,10 +31,19 @@ final class EarlyFlushTimer {
     this.flush = flush;
   }
 
+  /**
+   * Shortens the lead for a source whose last rows of a segment are those of the flush. The lead
+   * then adds to the age of every row, and a late flush only delays the checkpoint by its lateness.
+   */
+  void shortenLead() {
+    marginNanos = 0;
+    maxLeadNanos /= 2;
+  }
+
   void announceBarrier(Duration delay) {
     cancelTimer();
     if (!started && delay.compareTo(Duration.ZERO) > 0) {
-      long leadNanos = Math.min(maxLeadNanos, estimateNanos + estimateNanos / 4 + MARGIN_NANOS);
+      long leadNanos = Math.min(maxLeadNanos, estimateNanos + estimateNanos / 4 + marginNanos);
       timer =
           loop.schedule(
               Duration.ofNanos(Math.max(0, delay.toNanos() - leadNanos)), this::startFlush);

@@ -13,8 +13,7 @@ record JobResources(
     NodeRuntime runtime,
     ConnectorThreads threads,
     MemoryPool.Account sourceAccount,
-    MemoryPool.Account pollAccount,
-    BarrierIntervalMeter barrierInterval) {
+    MemoryPool.Account pollAccount) {
   ConnectorThreads.WatchedExecutor createExecutor(String name, int threadCount) {
     return threads.watchExecutor(logId, runtime.createExecutor(name, threadCount));
   }

@@ -1,5 +1,6 @@
 package io.epochlog.worker.source;
 
+import io.epochlog.client.connector.PrefetchingSource;
 import io.epochlog.client.connector.Source;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.encryption.LogKeys;
@@ -44,6 +45,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private final List<SourceActor> actors;
   private final ActorScheduler scheduler;
   private @Nullable CreatedSource source;
+  private @Nullable InputPrefetcher prefetcher;
   private @Nullable SplitDiscovery discovery;
   private @Nullable SplitReporter reporter;
   private double rowsPerSecond;
@@ -63,9 +65,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     this.assignment = assignment;
     this.options = options;
     loop = context.createGuardedLoop();
-    writer =
-        new BarrierWriter(
-            context, assignment, segments.addWriter(), resources.barrierInterval(), this);
+    writer = new BarrierWriter(context, assignment, segments.addWriter(), this);
     actors = createActors(writer.getSegments().getActors(), assignment.getSplitsList());
     String jobName = assignment.getJob().getName();
     scheduler =
@@ -114,7 +114,6 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
                 sourceCreator.call(),
                 resources.sourceAccount(),
                 new CoordinatorCheckpointReader(context, resources.logId()),
-                resources.barrierInterval()::getInterval,
                 LogKeys.loadKey(assignment.getJob())),
         this::startPolling,
         failure -> {
@@ -130,12 +129,16 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
 
   @Override
   public boolean handleBarrier(long epoch) {
-    return scheduler.requestCuts(epoch);
+    return prefetcher == null ? scheduler.requestCuts(epoch) : prefetcher.handleBarrier(epoch);
   }
 
   @Override
   public void prepareForBarrier(Runnable onFlushed) {
-    scheduler.requestFlushes(onFlushed);
+    if (prefetcher == null) {
+      scheduler.requestFlushes(onFlushed);
+    } else {
+      prefetcher.prepareForBarrier(onFlushed);
+    }
   }
 
   @Override
@@ -203,6 +206,9 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
       scheduler.closeScheduler();
       caller.close();
       evictor.close();
+      if (prefetcher != null) {
+        prefetcher.close();
+      }
       if (reporter != null) {
         reporter.stopReports();
       }
@@ -217,6 +223,15 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     writer.getSegments().setKey(newSource.key());
     scheduler.startPolling(newSource);
     evictor.scheduleCheck();
+    if (newSource.connector() instanceof PrefetchingSource prefetching) {
+      writer.shortenFlushLead();
+      prefetcher =
+          new InputPrefetcher(
+              loop,
+              resources.createExecutor("prefetch-" + assignment.getJob().getName(), 1),
+              prefetching,
+              scheduler);
+    }
     boolean ownsFirstVnode = VnodeRanges.fromMessage(assignment.getVnodes()).contains(0);
     if (ownsFirstVnode && newSource.monitor().isPresent()) {
       reporter =

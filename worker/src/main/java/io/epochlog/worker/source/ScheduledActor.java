@@ -50,6 +50,9 @@ final class ScheduledActor {
   boolean segmentEndDue;
   boolean flushDue;
 
+  /** Whether a prefetch waits for a poll that leaves no input. */
+  boolean drainDue;
+
   /** Whether the actor is in the queue of those with a segment or a flush due. */
   boolean urgent;
 

@@ -120,12 +120,7 @@ public final class WriterHost {
         previous != null
             ? previous.getResources()
             : new JobResources(
-                logId,
-                runtime,
-                threads,
-                sourceMemory.openAccount(),
-                pollMemory.openAccount(),
-                new BarrierIntervalMeter());
+                logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount());
     JobWriter writer =
         new JobWriter(context, resources, assignment, options, segments, this::reportClosedWriters);
     if (reusable != null && threads.findRefusal(logId).isEmpty()) {

@@ -104,7 +104,9 @@ public record KafkaOptions(
         // A truncated or new log has other records at the offsets of earlier corrections.
         lossCount == 0 ? corrections : corrections.resolve("loss-" + lossCount),
         format,
-        (int) options.getLong("consumers", 2, 1, 64),
+        (int)
+            options.getLong(
+                "consumers", Math.min(2, Runtime.getRuntime().availableProcessors()), 1, 64),
         Math.max(1, options.getByteSize("buffer_size", 16 << 20)),
         timeout,
         (int) options.getLong(PARTITIONS, 0, 0, Integer.MAX_VALUE),

@@ -9,10 +9,12 @@ import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MemoryAccount;
+import io.epochlog.client.connector.PrefetchingSource;
 import io.epochlog.client.connector.SourceMonitor;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
+import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.keyorder.TopicKeys;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -27,11 +29,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** The topics of a job. Each partition is one split. */
-final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
+final class KafkaSource implements CheckpointReadingSource, PrefetchingSource, SourceMonitor {
   private static final int MAX_MONITOR_THREAD_COUNT = 4;
 
   private final TopicSet topicSet;
@@ -154,8 +156,18 @@ final class KafkaSource implements CheckpointReadingSource, SourceMonitor {
   }
 
   @Override
-  public void setCheckpointInterval(Supplier<Duration> interval) {
-    topics.forEach(topic -> topic.setCheckpointInterval(interval));
+  public void prefetchInput(Runnable onFetched) {
+    List<Fetcher> fetchers =
+        topics.stream().flatMap(topic -> topic.getFetchers().stream()).toList();
+    AtomicInteger pendingCount = new AtomicInteger(fetchers.size());
+    for (Fetcher fetcher : fetchers) {
+      fetcher.prefetchRecords(
+          () -> {
+            if (pendingCount.decrementAndGet() == 0) {
+              onFetched.run();
+            }
+          });
+    }
   }
 
   @Override

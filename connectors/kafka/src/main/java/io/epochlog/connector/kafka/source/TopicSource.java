@@ -13,7 +13,6 @@ import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
 import io.epochlog.connector.kafka.source.deadletter.PartitionBackups;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.deadletter.PublishedOffsets;
-import io.epochlog.connector.kafka.source.fetch.FetchSchedule;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
 import io.epochlog.connector.kafka.source.keyorder.CheckpointedClaims;
@@ -24,7 +23,6 @@ import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -118,8 +116,8 @@ final class TopicSource {
     return !options.state().isBounded() && !guard.endsAtBarrier();
   }
 
-  void setCheckpointInterval(Supplier<Duration> interval) {
-    fetchers.forEach(fetcher -> fetcher.setSchedule(new FetchSchedule(interval)));
+  List<Fetcher> getFetchers() {
+    return fetchers;
   }
 
   void setMemoryAccount(MemoryAccount account) {

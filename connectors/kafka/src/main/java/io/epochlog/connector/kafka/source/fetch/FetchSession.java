@@ -52,7 +52,8 @@ import org.jspecify.annotations.Nullable;
  * hides whether a skipped offset was a transaction's or has been removed by compaction.
  */
 final class FetchSession implements AutoCloseable {
-  private static final long POLL_TIMEOUT_MILLIS = 100;
+  private static final long POLL_TIMEOUT_MILLIS = 1000;
+  private static final long CONNECTION_POLL_TIMEOUT_MILLIS = 100;
   private static final long MEMORY_POLL_TIMEOUT_MILLIS = 5;
   private static final long CONFIG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CLUSTER_TIME_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -73,6 +74,7 @@ final class FetchSession implements AutoCloseable {
   private final ResponsePool pool;
   private final BrokerClient client;
   private final Metadata metadata;
+  private final FetchSchedule schedule;
   private final MetadataCheck metadataCheck;
   private final EndOffsetProbe endOffsetProbe;
 
@@ -108,6 +110,9 @@ final class FetchSession implements AutoCloseable {
     pool = new ResponsePool(account);
     client = new BrokerClient(config, options.topic(), pool, fetcher.getClock());
     metadata = client.getMetadata();
+    schedule =
+        new FetchSchedule(
+            fetcher.getMaxBufferedBytes(), fetcher.getTotalBytes(), System.nanoTime());
     metadataCheck = new MetadataCheck(guard, client);
     endOffsetProbe = new EndOffsetProbe(options, client);
   }
@@ -115,13 +120,20 @@ final class FetchSession implements AutoCloseable {
   void fetchUntilUnused() throws IOException {
     Duration timeout =
         options.timeout().plusMillis(config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG));
-    fetcher.setChangeListener(client::interruptPoll);
+    fetcher.attachSession(client::interruptPoll);
     while (updateCursors()) {
+      fetcher.setNeedsSpace(true);
       checkMetadata();
       checkResponses();
       checkedResponses.values().removeIf(this::queueChunks);
-      long groupedNanos = System.nanoTime();
-      groupDueCursors().forEach(this::sendRequest);
+      long nowNanos = System.nanoTime();
+      schedule.updateRound(
+          fetcher.takePrefetchCallbacks(),
+          fetcher.getTotalBytes(),
+          cursors.values().stream().anyMatch(PartitionCursor::hadRecords),
+          nowNanos);
+      groupDueCursors(nowNanos).forEach(this::sendRequest);
+      schedule.checkPrefetch(cursors.values(), nowNanos);
       pool.setSizes(
           UNRESERVED_BYTES + UNRESERVED_BYTES_PER_PARTITION * partitionCount, getDecodeBytes());
       boolean waitingForMemory =
@@ -131,25 +143,38 @@ final class FetchSession implements AutoCloseable {
       cursors
           .values()
           .forEach(cursor -> cursor.checkTimeout(canReceive || hasNoLiveLeader(cursor), timeout));
+      fetcher.setNeedsSpace(!canReceive || hasDueCursor(nowNanos));
       client.pollResponses(
           Math.min(
-              getDelayMillis(groupedNanos),
+              getDelayMillis(nowNanos),
               waitingForMemory ? MEMORY_POLL_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS));
     }
   }
 
-  /** Returns the time from {@code nowNanos} until the next scheduled fetch. */
+  /** Returns whether a fetch waits for a connection, a leader or space. */
+  private boolean hasDueCursor(long nowNanos) {
+    return cursors.values().stream()
+        .anyMatch(cursor -> cursor.getDelayNanos(schedule, nowNanos) <= 0);
+  }
+
+  /** Returns the time from {@code nowNanos} until the next scheduled step. */
   private long getDelayMillis(long nowNanos) {
-    long delayNanos = Long.MAX_VALUE;
+    long retryNanos = TimeUnit.MILLISECONDS.toNanos(CONNECTION_POLL_TIMEOUT_MILLIS);
+    long delayNanos =
+        Math.min(
+            schedule.getPrefetchDelayNanos(nowNanos),
+            uncheckedResponses.isEmpty() ? Long.MAX_VALUE : retryNanos);
     for (PartitionCursor cursor : cursors.values()) {
-      delayNanos = Math.min(delayNanos, cursor.getDelayNanos(nowNanos));
+      long cursorNanos = cursor.getDelayNanos(schedule, nowNanos);
+      delayNanos = Math.min(delayNanos, cursorNanos > 0 ? cursorNanos : retryNanos);
     }
     return Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1));
   }
 
   @Override
   public void close() {
-    fetcher.setChangeListener(() -> {});
+    fetcher.detachSession();
+    schedule.endPrefetch();
     try (client) {
       uncheckedResponses.values().forEach(FetchedRecords::close);
       checkedResponses.values().forEach(FetchedRecords::close);
@@ -214,10 +239,10 @@ final class FetchSession implements AutoCloseable {
     return metadata.currentLeader(cursor.getQueue().getPartition());
   }
 
-  private Map<Node, List<PartitionCursor>> groupDueCursors() {
+  private Map<Node, List<PartitionCursor>> groupDueCursors(long nowNanos) {
     Map<Node, List<PartitionCursor>> cursorsByNode = new HashMap<>();
     for (PartitionCursor cursor : cursors.values()) {
-      if (cursor.isDue()) {
+      if (cursor.getDelayNanos(schedule, nowNanos) <= 0) {
         Metadata.LeaderAndEpoch leader = getLeader(cursor);
         cursor
             .findReplicaId()
@@ -314,7 +339,7 @@ final class FetchSession implements AutoCloseable {
     for (PartitionCursor cursor : due) {
       Optional<Integer> leaderEpoch = getLeader(cursor).epoch;
       leaderEpochs.put(cursor, leaderEpoch);
-      cursor.markRequested();
+      cursor.markRequested(/* longPoll= */ false);
       topic
           .partitions()
           .add(
@@ -359,7 +384,7 @@ final class FetchSession implements AutoCloseable {
     Map<TopicPartition, FetchRequest.PartitionData> partitions = new LinkedHashMap<>();
     for (PartitionCursor cursor : due) {
       Optional<Integer> leaderEpoch = getLeader(cursor).epoch;
-      cursor.markRequested();
+      cursor.markRequested(schedule.usesLongPolls());
       partitions.put(
           cursor.getQueue().getPartition(),
           new FetchRequest.PartitionData(
@@ -375,7 +400,9 @@ final class FetchSession implements AutoCloseable {
                 topicId.equals(Uuid.ZERO_UUID)
                     ? LAST_VERSION_WITHOUT_TOPIC_ID
                     : ApiKeys.FETCH.latestVersion(),
-                config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG),
+                schedule.usesLongPolls()
+                    ? config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG)
+                    : 0,
                 config.getInt(ConsumerConfig.FETCH_MIN_BYTES_CONFIG),
                 partitions)
             // Another producer's open transaction may precede the marker. A search decodes no
@@ -460,6 +487,7 @@ final class FetchSession implements AutoCloseable {
     } else if (error != Errors.NONE) {
       handleError(cursor, error);
     } else if (!FetchResponse.isPreferredReplica(answer)) {
+      cursor.markEmpty();
       cursor.finishFetch(horizon, answer.lastStableOffset());
     } else if (metadata
         .fetch()

@@ -2,6 +2,7 @@ package io.epochlog.connector.kafka.source.fetch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.MemoryAccount;
+import io.epochlog.client.connector.PrefetchingSource;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.connector.kafka.source.KafkaOptions;
@@ -9,6 +10,7 @@ import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.TopicChangeException;
 import io.epochlog.connector.kafka.source.TopicGuard;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,10 +40,16 @@ public final class Fetcher {
   private long unannouncedBytes;
 
   private boolean running;
+  private boolean hasSession;
+  private long totalBytes;
+  private List<Runnable> prefetchCallbacks = new ArrayList<>();
+
+  /** False while no fetch waits for the space or the memory of a chunk. */
+  private volatile boolean needsSpace = true;
+
   private volatile boolean omitsContents;
   private Runnable changeListener = () -> {};
   private volatile MemoryAccount account = MemoryAccount.UNLIMITED;
-  private volatile FetchSchedule schedule = FetchSchedule.IMMEDIATE;
   private volatile IsolationLevel isolationLevel = IsolationLevel.READ_COMMITTED;
 
   public Fetcher(TopicGuard guard) {
@@ -60,12 +68,31 @@ public final class Fetcher {
     account = newAccount;
   }
 
-  public void setSchedule(FetchSchedule newSchedule) {
-    schedule = newSchedule;
+  /** See {@link PrefetchingSource#prefetchInput}. */
+  public void prefetchRecords(Runnable onFetched) {
+    synchronized (this) {
+      if (hasSession) {
+        prefetchCallbacks.add(onFetched);
+        changeListener.run();
+        return;
+      }
+    }
+    onFetched.run();
   }
 
-  FetchSchedule getSchedule() {
-    return schedule;
+  synchronized List<Runnable> takePrefetchCallbacks() {
+    List<Runnable> callbacks = prefetchCallbacks;
+    prefetchCallbacks = new ArrayList<>();
+    return callbacks;
+  }
+
+  /** Returns the size of all chunks that have been added. */
+  synchronized long getTotalBytes() {
+    return totalBytes;
+  }
+
+  void setNeedsSpace(boolean isNeeded) {
+    needsSpace = isNeeded;
   }
 
   public void setIsolationLevel(IsolationLevel newLevel) {
@@ -86,9 +113,18 @@ public final class Fetcher {
     return isolationLevel;
   }
 
-  /** Sets what runs when a queue is opened or closed, or chunks have been removed. */
-  synchronized void setChangeListener(Runnable listener) {
+  /** Sets what runs at a prefetch, when a queue is opened or closed, or when there is space. */
+  synchronized void attachSession(Runnable listener) {
     changeListener = listener;
+    hasSession = true;
+  }
+
+  void detachSession() {
+    synchronized (this) {
+      changeListener = () -> {};
+      hasSession = false;
+    }
+    takePrefetchCallbacks().forEach(Runnable::run);
   }
 
   /**
@@ -137,7 +173,7 @@ public final class Fetcher {
     unannouncedBytes += chunkBytes;
     // The fetch thread wakes once for half of the buffer; see
     // journal/measurements/kafka-fetch-cost.md.
-    if (unannouncedBytes >= bufferedBytes || queue.peekChunk() == null) {
+    if (needsSpace && (unannouncedBytes >= bufferedBytes || queue.peekChunk() == null)) {
       unannouncedBytes = 0;
       changeListener.run();
     }
@@ -152,6 +188,7 @@ public final class Fetcher {
       }
       wasEmpty = queue.peekChunk() == null;
       bufferedBytes += chunk.getMemoryBytes();
+      totalBytes += chunk.getMemoryBytes();
       queue.addChunk(chunk, memory);
     }
     if (wasEmpty) {

@@ -46,6 +46,13 @@ final class PartitionCursor {
   private long replicaNanos;
   private int largestRecordBytes;
 
+  /** Whether the {@link FetchSchedule} decides on the next fetch, as no record is known to wait. */
+  private boolean isAtEnd;
+
+  private boolean hadRecords;
+  private boolean isLongPoll;
+  private boolean isSlow;
+
   /** Becomes the position's horizon at {@link #horizonOffset}. */
   private @Nullable TombstoneHorizon nextHorizon;
 
@@ -113,13 +120,35 @@ final class PartitionCursor {
     return largestRecordBytes;
   }
 
-  boolean isDue() {
-    return state == State.IDLE && System.nanoTime() - dueNanos >= 0;
+  /**
+   * Returns the time until the next fetch, which is not positive if that is due, and {@code
+   * Long.MAX_VALUE} during one.
+   */
+  long getDelayNanos(FetchSchedule schedule, long nowNanos) {
+    if (state != State.IDLE) {
+      return Long.MAX_VALUE;
+    }
+    return (isAtEnd ? schedule.computeDueNanos(requestNanos, isSlow) : dueNanos) - nowNanos;
   }
 
-  /** Returns the time until a scheduled fetch, or {@code Long.MAX_VALUE} if none lies ahead. */
-  long getDelayNanos(long nowNanos) {
-    return state == State.IDLE && dueNanos - nowNanos > 0 ? dueNanos - nowNanos : Long.MAX_VALUE;
+  /** Returns whether the last response had records. */
+  boolean hadRecords() {
+    return hadRecords;
+  }
+
+  /** Returns whether the prefetch that started at {@code prefetchNanos} waits for the partition. */
+  boolean isAwaited(long prefetchNanos) {
+    return isAtEnd
+        && !isSlow
+        && switch (state) {
+          case IDLE -> requestNanos - prefetchNanos < 0;
+          case REQUESTED -> !isLongPoll;
+          case FETCHED -> true;
+        };
+  }
+
+  void markSlow() {
+    isSlow = true;
   }
 
   /** Returns whether the log must be checked for a truncation before a fetch from this leader. */
@@ -133,13 +162,19 @@ final class PartitionCursor {
     return replicaId.filter(_ -> System.nanoTime() - replicaNanos < REPLICA_LIFETIME_NANOS);
   }
 
-  void markRequested() {
+  void markRequested(boolean longPoll) {
+    isLongPoll = longPoll;
     state = State.REQUESTED;
     requestNanos = System.nanoTime();
   }
 
   void markFetched() {
     state = State.FETCHED;
+    hadRecords = true;
+  }
+
+  void markEmpty() {
+    hadRecords = false;
   }
 
   /** Records that the broker delays the next fetch for a quota, which counts as an answer. */
@@ -153,6 +188,7 @@ final class PartitionCursor {
     if (!leaderEpoch.equals(validatedEpoch)) {
       // Another leader may have other batches after the position.
       restartMarkerCheck();
+      isAtEnd = false;
     }
     validatedEpoch = leaderEpoch;
     state = State.IDLE;
@@ -162,12 +198,12 @@ final class PartitionCursor {
     replicaId = Optional.of(newReplicaId);
     replicaNanos = System.nanoTime();
     state = State.IDLE;
+    isAtEnd = false;
   }
 
   void scheduleRetry() {
     replicaId = Optional.empty();
-    state = State.IDLE;
-    dueNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+    delayFetch(RETRY_DELAY_NANOS);
   }
 
   /** Reports a broker that has not answered for {@code timeout}, while an answer was possible. */
@@ -222,12 +258,11 @@ final class PartitionCursor {
       nextHorizon = null;
     }
     queuePosition(position);
-    if (stableOffset >= 0 && position.offset() >= stableOffset) {
-      dueNanos = fetcher.getSchedule().computeNextFetchNanos(requestNanos);
-    }
+    isAtEnd = !hadRecords || (stableOffset >= 0 && position.offset() >= stableOffset);
     queue.clearError();
     state = State.IDLE;
     answerNanos = System.nanoTime();
+    isSlow = !isLongPoll && answerNanos - requestNanos > FetchSchedule.PREFETCH_TIMEOUT_NANOS;
   }
 
   /** Takes the leader's answer to where the position's leader epoch ends. */
@@ -276,8 +311,14 @@ final class PartitionCursor {
   void stopPartition(String cause) {
     String location = options.describePosition(getPartition(), getPosition().offset());
     queue.setError(new SplitError(location + ": " + cause, /* inputRejected= */ true));
+    delayFetch(STOP_DELAY_NANOS);
+  }
+
+  private void delayFetch(long delayNanos) {
     state = State.IDLE;
-    dueNanos = System.nanoTime() + STOP_DELAY_NANOS;
+    isAtEnd = false;
+    hadRecords = false;
+    dueNanos = System.nanoTime() + delayNanos;
   }
 
   /**

@@ -1,0 +1,120 @@
+package io.epochlog.worker.source;
+
+import io.epochlog.client.connector.PrefetchingSource;
+import io.epochlog.client.isolation.ConnectorFailures;
+import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.core.runtime.TaskExecutor;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Puts a fetch of a {@link PrefetchingSource}, and the polls of its rows, ahead of each early
+ * flush. A barrier that comes first waits for them up to {@link #MAX_BARRIER_DELAY}, because rows
+ * that miss it wait for a whole checkpoint interval. Confined to the writers' loop.
+ */
+final class InputPrefetcher implements AutoCloseable {
+  static final Duration MAX_BARRIER_DELAY = Duration.ofMillis(50);
+
+  private static final Logger LOG = LoggerFactory.getLogger(InputPrefetcher.class);
+
+  private enum State {
+    NOT_STARTED,
+    RUNNING,
+    FINISHED
+  }
+
+  private final GuardedLoop loop;
+  private final TaskExecutor executor;
+  private final PrefetchingSource source;
+  private final ActorScheduler scheduler;
+
+  /** Keeps a call that hangs from delaying each barrier, and from queuing further calls. */
+  private final AtomicBoolean isCalling = new AtomicBoolean();
+
+  private State state = State.NOT_STARTED;
+  private long segmentCount;
+  private long barrierEpoch;
+  private @Nullable ScheduledTask barrierTimer;
+  private boolean wasSaturated;
+
+  InputPrefetcher(
+      GuardedLoop loop, TaskExecutor executor, PrefetchingSource source, ActorScheduler scheduler) {
+    this.loop = loop;
+    this.executor = executor;
+    this.source = source;
+    this.scheduler = scheduler;
+  }
+
+  /** See {@link BarrierWriter.Listener#prepareForBarrier}. */
+  void prepareForBarrier(Runnable onFlushed) {
+    if (state == State.NOT_STARTED) {
+      startPrefetch(onFlushed);
+    }
+  }
+
+  /** Returns whether the last segment that has ended was saturated. */
+  boolean handleBarrier(long epoch) {
+    barrierEpoch = epoch;
+    if (state == State.FINISHED) {
+      endSegment();
+    } else if (barrierTimer == null) {
+      barrierTimer = loop.schedule(MAX_BARRIER_DELAY, this::endSegment);
+      prepareForBarrier(() -> {});
+    }
+    return wasSaturated;
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  private void startPrefetch(Runnable onFlushed) {
+    state = State.RUNNING;
+    long segment = segmentCount;
+    Runnable onDrained = () -> loop.execute(() -> finishPrefetch(segment, onFlushed));
+    Runnable onFetched = () -> loop.runGuarded(() -> scheduler.requestDrain(onDrained));
+    if (isCalling.compareAndSet(false, true)) {
+      executor.execute(() -> callSource(onFetched));
+    } else {
+      onFetched.run();
+    }
+  }
+
+  private void callSource(Runnable onFetched) {
+    try {
+      source.prefetchInput(onFetched);
+    } catch (Throwable failure) {
+      LOG.debug("A prefetch failed: {}", ConnectorFailures.describeRedacted(failure));
+      onFetched.run();
+    } finally {
+      isCalling.set(false);
+    }
+  }
+
+  private void finishPrefetch(long segment, Runnable onFlushed) {
+    if (segment != segmentCount || state != State.RUNNING) {
+      return;
+    }
+    state = State.FINISHED;
+    if (barrierTimer == null) {
+      scheduler.requestFlushes(onFlushed);
+    } else {
+      endSegment();
+    }
+  }
+
+  private void endSegment() {
+    if (barrierTimer != null) {
+      barrierTimer.cancel();
+      barrierTimer = null;
+    }
+    segmentCount++;
+    state = State.NOT_STARTED;
+    wasSaturated = scheduler.requestCuts(barrierEpoch);
+  }
+}
