@@ -1,6 +1,7 @@
 package io.epochlog.blob;
 
 import io.epochlog.blob.disk.BlobDisk;
+import io.epochlog.blob.disk.BlobFiles;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.core.runtime.TaskExecutor;
@@ -37,7 +38,7 @@ final class BlobAppender {
   private @Nullable ScheduledTask idleTimer;
 
   /** Used by the running disk task, and by the loop between tasks. */
-  private BlobDisk.@Nullable Writer writer;
+  private BlobFiles.@Nullable Writer writer;
 
   /** {@code closeListener} runs once the file is closed and no append is left. */
   BlobAppender(
@@ -160,7 +161,7 @@ final class BlobAppender {
   }
 
   private void closeFile() {
-    BlobDisk.Writer closing = writer;
+    BlobFiles.Writer closing = writer;
     if (closing == null) {
       return;
     }

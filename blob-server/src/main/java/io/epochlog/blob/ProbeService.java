@@ -1,6 +1,6 @@
 package io.epochlog.blob;
 
-import io.epochlog.blob.disk.BlobDisk;
+import io.epochlog.blob.disk.BlobFiles;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.RpcException;
@@ -54,7 +54,7 @@ final class ProbeService {
   }
 
   private void writeDurably(ByteBuffer bytes) throws IOException {
-    try (BlobDisk.Writer writer = context.disk().createReplacement(SCRATCH_ID)) {
+    try (BlobFiles.Writer writer = context.disk().createReplacement(SCRATCH_ID)) {
       writer.appendBuffers(List.of(bytes));
       writer.syncData();
     } catch (IOException failure) {

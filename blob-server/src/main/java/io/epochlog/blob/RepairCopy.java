@@ -1,6 +1,6 @@
 package io.epochlog.blob;
 
-import io.epochlog.blob.disk.BlobDisk;
+import io.epochlog.blob.disk.BlobFiles;
 import io.epochlog.core.id.BlobId;
 import io.epochlog.core.runtime.TaskExecutor;
 import io.epochlog.rpc.RpcException;
@@ -81,7 +81,7 @@ final class RepairCopy {
     return cancelled;
   }
 
-  private void copyChunk(BlobDisk.Writer writer) {
+  private void copyChunk(BlobFiles.Writer writer) {
     if (cancelled) {
       closeWriter(writer, createWithdrawalError());
     } else if (copiedBytes == length) {
@@ -101,7 +101,7 @@ final class RepairCopy {
     }
   }
 
-  private CompletableFuture<?> transferChunk(BlobDisk.Writer writer) {
+  private CompletableFuture<?> transferChunk(BlobFiles.Writer writer) {
     NamedSource source = sources.getFirst();
     return source
         .frames()
@@ -118,7 +118,7 @@ final class RepairCopy {
         .thenCompose(frames -> writeChunk(writer, frames));
   }
 
-  private CompletableFuture<?> writeChunk(BlobDisk.Writer writer, ByteBuf frames) {
+  private CompletableFuture<?> writeChunk(BlobFiles.Writer writer, ByteBuf frames) {
     chunkFailures.clear();
     return context
         .submitTask(executor, () -> writeDurably(writer, frames))
@@ -135,12 +135,12 @@ final class RepairCopy {
   }
 
   /** One fsync for each chunk keeps a large flush from delaying the fsyncs of appends. */
-  private static void writeDurably(BlobDisk.Writer writer, ByteBuf frames) throws IOException {
+  private static void writeDurably(BlobFiles.Writer writer, ByteBuf frames) throws IOException {
     writer.appendBuffers(List.of(frames.nioBuffer()));
     writer.syncData();
   }
 
-  private void closeWriter(BlobDisk.Writer writer, @Nullable Throwable copyFailure) {
+  private void closeWriter(BlobFiles.Writer writer, @Nullable Throwable copyFailure) {
     context
         .submitTask(executor, writer::close)
         .whenComplete(

@@ -1,6 +1,5 @@
 package io.epochlog.coordinator.read;
 
-import io.epochlog.coordinator.term.DeadLetterTotal;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -23,6 +22,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.DeadLetterTotal;
 import io.epochlog.coordinator.term.DemandShares;
 import io.epochlog.coordinator.term.RateShares;
 import io.epochlog.coordinator.term.Term;
