@@ -7,11 +7,13 @@ import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.term.CoordinatorOptions;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.exchange.ExchangeServer;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeCounts;
@@ -36,7 +38,8 @@ import org.slf4j.LoggerFactory;
  * The coordinator role without I/O: the replicated metadata, and a {@link Leader} while this node
  * leads. Confined to its loop.
  */
-public final class Coordinator implements ReplicatedStateMachine, RequestHandler {
+public final class Coordinator
+    implements ReplicatedStateMachine, RequestHandler, ExchangeServer.Host {
   private static final Logger EVENT_LOGGER = LoggerFactory.getLogger(Term.class);
   private static final int MAX_PROBE_HOLD_MILLIS = 1_000;
 
@@ -135,6 +138,38 @@ public final class Coordinator implements ReplicatedStateMachine, RequestHandler
     if (stopped != null) {
       stopped.stop();
     }
+  }
+
+  @Override
+  public boolean acceptsExchanges() {
+    return getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_6);
+  }
+
+  @Override
+  public void requireLeadership() {
+    getLeader();
+  }
+
+  @Override
+  public void recordExchange(String workerId) {
+    getLeader().recordExchange(workerId);
+  }
+
+  @Override
+  public void releaseHeartbeatEarly(String workerId) {
+    getLeader().releaseHeartbeatEarly(workerId);
+  }
+
+  @Override
+  public Duration getMaxCallDelay() {
+    return getLeader().getHeartbeatTimeout();
+  }
+
+  private Leader getLeader() {
+    if (leader == null) {
+      throw createNotLeaderError();
+    }
+    return leader;
   }
 
   @Override

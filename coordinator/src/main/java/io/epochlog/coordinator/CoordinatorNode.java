@@ -15,6 +15,7 @@ import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.exchange.ExchangeServer;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.Request;
@@ -88,7 +89,9 @@ public final class CoordinatorNode implements AutoCloseable {
       Coordinator coordinator =
           new Coordinator(
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
-      endpoint.listen(config.listenAddress(), log.routeRequests(coordinator));
+      endpoint.listen(
+          config.listenAddress(),
+          new ExchangeServer(endpoint.getLoop(), coordinator, log.routeRequests(coordinator)));
       WarmUpScheduler warmUp = new WarmUpScheduler(runtime, endpoint.getLoop(), coordinator);
       log.setWarmUpCheck(warmUp::isPending);
       log.start(coordinator);

@@ -198,12 +198,7 @@ final class FakeEndpoint implements Endpoint {
       reply.whenComplete(
           (value, failure) -> {
             Response response =
-                failure == null
-                    ? value.response()
-                    : Response.newBuilder()
-                        .setError(RpcException.convertFailure(failure).getError())
-                        .build();
-            network.notifyObserver(server.node, request, arrivalNanos, response, failure);
+                network.notifyObserver(server.node, request, arrivalNanos, value, failure);
             sendResponse(server, response, failure == null ? takeBytes(value.payload()) : NO_BYTES);
           });
     }

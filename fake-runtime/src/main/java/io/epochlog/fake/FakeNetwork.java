@@ -2,6 +2,8 @@ package io.epochlog.fake;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.epochlog.rpc.Reply;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
@@ -50,7 +52,14 @@ public final class FakeNetwork {
 
   /** A request, or the reply to it, between two named nodes. */
   public record Message(
-      String sender, String receiver, Request request, boolean isReply, long byteCount) {}
+      String sender, String receiver, Request request, boolean isReply, long byteCount) {
+    /** Returns whether the request has the type {@code body}, or carries a call of that type. */
+    public boolean hasBody(Request.BodyCase body) {
+      return request.getBodyCase() == body
+          || request.getExchange().getCallsList().stream()
+              .anyMatch(call -> call.getRequest().getBodyCase() == body);
+    }
+  }
 
   /** Scripts the fate of single messages. */
   @FunctionalInterface
@@ -147,15 +156,25 @@ public final class FakeNetwork {
     return listenersByAddress.get(address);
   }
 
-  /** Deferred to a task of its own, because a future would swallow the observer's exception. */
-  void notifyObserver(
+  /**
+   * Shows the outcome of a request to the observer, and returns its response. The observer runs in
+   * a task of its own, because a future would swallow its exception.
+   */
+  public Response notifyObserver(
       FakeNode server,
       Request request,
       long arrivalNanos,
-      Response response,
+      Reply reply,
       @Nullable Throwable failure) {
+    Response response =
+        failure == null
+            ? reply.response()
+            : Response.newBuilder()
+                .setError(RpcException.convertFailure(failure).getError())
+                .build();
     cluster.scheduleAt(
         0, null, () -> observer.observeResponse(server, request, arrivalNanos, response, failure));
+    return response;
   }
 
   private boolean drawFault(double probability) {

@@ -56,6 +56,7 @@ final class AdoptionRaces implements Observer {
       race.run();
       responseListener = (_, _) -> {};
       network.setInterceptor(_ -> Duration.ZERO);
+      cluster.setRequestDelay(_ -> Duration.ZERO);
       faults.endFaults();
       load.accept(Duration.ofSeconds(4));
     }
@@ -78,9 +79,9 @@ final class AdoptionRaces implements Observer {
   private void delayFirstPoll() {
     String lateWorkerId = getWriterId(0);
     killLeader();
-    network.setInterceptor(
-        message ->
-            message.request().hasPollWriter() && message.sender().equals(lateWorkerId)
+    cluster.setRequestDelay(
+        request ->
+            request.getPollWriter().getWriter().getWorker().getNodeId().equals(lateWorkerId)
                 ? Duration.ofMillis(400)
                 : Duration.ZERO);
     Set<String> pollerIds = new HashSet<>();

@@ -85,6 +85,7 @@ final class CoverageObserver implements Observer {
   public void observeResponse(FakeNode server, Request request, Response response) {
     ErrorCode code = response.getError().getCode();
     recordIf(code == ErrorCode.FENCED, Coverage.STALE_CALLER_FENCED);
+    recordIf(response.getExchange().getSessionLost(), Coverage.EXCHANGE_SESSION_LOST);
     recordIf(request.hasReadBlob() && code == ErrorCode.NOT_FOUND, Coverage.MISSING_REPLICA_READ);
     recordIf(
         request.hasReadBlob()

@@ -59,7 +59,7 @@ final class FaultInjector {
   }
 
   void observeMessage(FakeNetwork.Message message) {
-    if (message.request().getBodyCase() == trigger && draws.drawChance(0.4)) {
+    if (message.hasBody(trigger) && draws.drawChance(0.4)) {
       trigger = Request.BodyCase.BODY_NOT_SET;
       cluster.schedule(draws.drawMillis(1, 100).dividedBy(20), this::startFault);
     }

@@ -7,11 +7,13 @@ import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.proto.Request;
 import io.epochlog.simulation.model.ConsensusGroup;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.World;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -119,5 +121,10 @@ final class SimulatedCluster {
 
   private static String formatAddress(String name) {
     return name + ":1";
+  }
+
+  /** Delays single calls on their way to any coordinator. */
+  void setRequestDelay(Function<Request, Duration> delay) {
+    coordinators.forEach(host -> host.setRequestDelay(delay));
   }
 }

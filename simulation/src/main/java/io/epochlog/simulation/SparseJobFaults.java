@@ -7,7 +7,6 @@ import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.NodeId;
-import io.epochlog.fake.FakeNetwork;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.Request;
@@ -164,16 +163,15 @@ final class SparseJobFaults {
     Generation generation = job.getLog().getWriters().getGeneration();
     for (int count = 0; count < 8; count++) {
       // One late report makes it likely that the leader fails after it has answered the other.
-      FakeNetwork network = world.getCluster().getNetwork();
       WorkerIdentity lateWorker =
           job.getLog().getWriters().getPlan().getGroups(count % 2).getWorker();
-      network.setInterceptor(
-          message ->
-              message.request().getReportPhase().getWorker().equals(lateWorker)
+      cluster.setRequestDelay(
+          request ->
+              request.getReportPhase().getWorker().equals(lateWorker)
                   ? Duration.ofMillis(300)
                   : Duration.ZERO);
       world.getCluster().runFor(Duration.ofMillis(draws.drawInt(0, 1000)));
-      network.setInterceptor(_ -> Duration.ZERO);
+      cluster.setRequestDelay(_ -> Duration.ZERO);
       NodeId leaderId = cluster.consensus.findLeader().orElseThrow();
       CoordinatorHost leader =
           cluster.coordinators.stream()
@@ -290,13 +288,11 @@ final class SparseJobFaults {
    * The sink tasks of each removed sink run on, with a held poll, until after the next checkpoint.
    */
   private void replaceSinks() {
-    FakeNetwork network = world.getCluster().getNetwork();
-    network.setInterceptor(
-        message ->
-            message.isReply() && message.request().hasPollAssignments()
-                ? Duration.ofMillis(800)
-                : Duration.ZERO);
-    faults.addEnd(() -> network.setInterceptor(_ -> Duration.ZERO));
+    for (CoordinatorHost host : cluster.coordinators) {
+      host.setAnswerDelay(
+          request -> request.hasPollAssignments() ? Duration.ofMillis(800) : Duration.ZERO);
+      faults.addEnd(() -> host.setAnswerDelay(_ -> Duration.ZERO));
+    }
     for (int count = 0; count < 8; count++) {
       Request.Builder addition = Request.newBuilder();
       addition.getAddSinkBuilder().setJobName(job.getName()).setSink(job.drawSink());

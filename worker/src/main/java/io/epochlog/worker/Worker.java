@@ -6,10 +6,12 @@ import io.epochlog.client.memory.ConnectionMemory;
 import io.epochlog.client.stream.SegmentSchedule;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.config.NodeConfig;
+import io.epochlog.rpc.exchange.ExchangeClient;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
@@ -28,13 +30,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the writers and sink tasks that the coordinator assigns to one process. Heartbeats, writers
- * and readers each have their own endpoint, so none of them can delay another. Thread-safe.
+ * and readers each have their own endpoint, so none of them can delay another. The heartbeats' loop
+ * also carries their small, periodic calls to the leader. Thread-safe.
  */
 public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
@@ -55,19 +59,28 @@ public final class Worker {
             .setNodeId(config.nodeId().value())
             .setIncarnation(runtime.createRandom().nextLong())
             .build();
-    BiFunction<Endpoint, CoordinatorClient.Options, CoordinatorClient> clientFactory =
-        (endpoint, timing) ->
-            new CoordinatorClient(endpoint, config.cluster(), runtime.createRandom(), timing);
     Endpoint controlEndpoint = runtime.createEndpoint("control");
     controlLoop = new GuardedLoop(controlEndpoint.getLoop(), this::handleFailure);
     Endpoint writeEndpoint = runtime.createEndpoint("writer");
     CoordinatorClient controlClient =
-        clientFactory.apply(controlEndpoint, CoordinatorClient.Options.DEFAULT);
-    CoordinatorClient writeClient =
-        clientFactory.apply(writeEndpoint, CoordinatorClient.Options.FOLLOWER);
-    controlClient.addFollower(writeClient);
+        new CoordinatorClient(controlEndpoint, config.cluster(), runtime.createRandom());
+    ExchangeClient exchange =
+        new ExchangeClient(controlLoop, controlClient, identity.getIncarnation());
+    Function<Endpoint, CoordinatorClient> clientFactory =
+        endpoint ->
+            new CoordinatorClient(
+                endpoint,
+                config.cluster(),
+                runtime.createRandom(),
+                CoordinatorClient.Options.FOLLOWER);
+    Function<Endpoint, CoordinatorCaller> callerFactory =
+        endpoint -> {
+          CoordinatorClient client = clientFactory.apply(endpoint);
+          controlClient.addFollower(client);
+          return exchange.createCaller(endpoint.getLoop(), client);
+        };
     SegmentSchedule segments = new SegmentSchedule();
-    BiFunction<Endpoint, CoordinatorClient, WriterHost> hostFactory =
+    BiFunction<Endpoint, CoordinatorCaller, WriterHost> hostFactory =
         (endpoint, client) ->
             new WriterHost(
                 runtime,
@@ -83,27 +96,28 @@ public final class Worker {
                 options,
                 segments);
     writeLoop = new GuardedLoop(writeEndpoint.getLoop(), this::handleFailure);
-    writers = hostFactory.apply(writeEndpoint, writeClient);
+    writers = hostFactory.apply(writeEndpoint, callerFactory.apply(writeEndpoint));
     warmUp =
         new WriterWarmUp(
             writeEndpoint,
-            endpoint ->
-                hostFactory.apply(
-                    endpoint, clientFactory.apply(endpoint, CoordinatorClient.Options.FOLLOWER)),
+            endpoint -> hostFactory.apply(endpoint, clientFactory.apply(endpoint)),
             this::handleFailure);
     readers =
         new ReaderHost(
             runtime,
-            endpoint ->
-                controlClient.createBackgroundClient(
-                    endpoint, config.cluster(), runtime.createRandom()),
+            callerFactory,
             identity,
             options.readers(),
             connectors,
             segments,
             this::handleFailure);
     PollAssignmentsRequest registration = createRegistration(runtime, config, options, identity);
-    poller = new AssignmentPoller(controlLoop, controlClient, registration, this::applyAssignments);
+    poller =
+        new AssignmentPoller(
+            controlLoop,
+            exchange.createCaller(controlLoop, controlClient),
+            registration,
+            this::applyAssignments);
     poller.setVersionSupplier(runtime::describeNode);
     writers.setClosedWriterListener(
         closed -> controlLoop.execute(() -> poller.setClosedWriters(closed)));

@@ -1,11 +1,13 @@
 package io.epochlog.benchmarks.headroom;
 
 import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.ClusterConfig;
+import io.epochlog.rpc.exchange.ExchangeClient;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -24,25 +26,27 @@ final class PollingClient {
 
   private final Endpoint endpoint;
   private final GuardedLoop loop;
-  private final CoordinatorClient heartbeatClient;
-  private final CoordinatorClient writerClient;
-  private final CoordinatorClient sinkTaskClient;
+  private final CoordinatorCaller heartbeatCaller;
+  private final CoordinatorCaller followerCaller;
 
   PollingClient(NodeRuntime runtime, ClusterConfig cluster, String name) {
     endpoint = runtime.createEndpoint(name);
     loop =
         new GuardedLoop(endpoint.getLoop(), failure -> LOG.error("{} has failed", name, failure));
-    heartbeatClient = new CoordinatorClient(endpoint, cluster, runtime.createRandom());
-    writerClient =
+    CoordinatorClient heartbeatClient =
+        new CoordinatorClient(endpoint, cluster, runtime.createRandom());
+    CoordinatorClient followerClient =
         new CoordinatorClient(
             endpoint, cluster, runtime.createRandom(), CoordinatorClient.Options.FOLLOWER);
-    heartbeatClient.addFollower(writerClient);
-    sinkTaskClient =
-        heartbeatClient.createBackgroundClient(endpoint, cluster, runtime.createRandom());
+    heartbeatClient.addFollower(followerClient);
+    ExchangeClient exchange =
+        new ExchangeClient(loop, heartbeatClient, runtime.createRandom().nextLong());
+    heartbeatCaller = exchange.createCaller(loop, heartbeatClient);
+    followerCaller = exchange.createCaller(loop, followerClient);
   }
 
-  CoordinatorClient getHeartbeatCaller() {
-    return heartbeatClient;
+  CoordinatorCaller getHeartbeatCaller() {
+    return heartbeatCaller;
   }
 
   Endpoint getEndpoint() {
@@ -55,7 +59,8 @@ final class PollingClient {
 
   CompletableFuture<Response> call(Request.Builder request) {
     Request message = request.build();
-    return chooseClient(message).call(message, CALL_TIMEOUT);
+    return (message.hasBlobHeartbeat() ? heartbeatCaller : followerCaller)
+        .poll(message, CALL_TIMEOUT);
   }
 
   /** Repeats a request until it is answered, or the caller is fenced. */
@@ -69,15 +74,6 @@ final class PollingClient {
                 loop.schedule(RETRY_DELAY, () -> sendRequest(request, onResponse));
               }
             });
-  }
-
-  /** Follows a real worker, whose three clients retry and probe at different rates. */
-  private CoordinatorClient chooseClient(Request request) {
-    return switch (request.getBodyCase()) {
-      case POLL_ASSIGNMENTS, BLOB_HEARTBEAT -> heartbeatClient;
-      case POLL_LOG, REPORT_SINK_TASKS -> sinkTaskClient;
-      default -> writerClient;
-    };
   }
 
   /** Sends a long poll again after each answer, until the caller is fenced. */

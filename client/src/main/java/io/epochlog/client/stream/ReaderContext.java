@@ -4,7 +4,7 @@ import io.epochlog.client.blob.BlobClient;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.Backoff;
-import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.proto.Request;
@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 /** What the sink tasks of one process share. The write side uses none of it. */
 public record ReaderContext(
     GuardedLoop loop,
-    CoordinatorClient coordinator,
+    CoordinatorCaller coordinator,
     BlobClient blobClient,
     TailCache tailCache,
     SharedFrames sharedFrames,
@@ -39,7 +39,7 @@ public record ReaderContext(
       NodeRuntime runtime,
       Endpoint endpoint,
       GuardedLoop loop,
-      CoordinatorClient coordinator,
+      CoordinatorCaller coordinator,
       ReaderOptions options,
       SegmentSchedule segments,
       long sharedFrameBytes) {

@@ -2,7 +2,7 @@ package io.epochlog.client.writer;
 
 import io.epochlog.client.blob.BlobClient;
 import io.epochlog.core.runtime.GuardedLoop;
-import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 /** The loop, connections and memory that a process's writers share across jobs and generations. */
 public final class WriterContext {
   final Endpoint endpoint;
-  final CoordinatorClient coordinator;
+  final CoordinatorCaller coordinator;
   final BlobClient blobClient;
   final WorkerIdentity worker;
   final RandomGenerator random;
@@ -42,7 +42,7 @@ public final class WriterContext {
    */
   public WriterContext(
       Endpoint endpoint,
-      CoordinatorClient coordinator,
+      CoordinatorCaller coordinator,
       WorkerIdentity worker,
       RandomGenerator random,
       BufferOptions bufferOptions,
@@ -61,7 +61,7 @@ public final class WriterContext {
     this.blobNodeReporter = new BlobNodeReporter(this);
   }
 
-  public CoordinatorClient getCoordinator() {
+  public CoordinatorCaller getCoordinator() {
     return coordinator;
   }
 

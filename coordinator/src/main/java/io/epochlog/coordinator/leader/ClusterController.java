@@ -8,7 +8,6 @@ import io.epochlog.coordinator.plan.AvailableWorker;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.read.DefaultReadBudget;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.term.BarrierWindow;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PollTimeouts;
@@ -56,7 +55,6 @@ final class ClusterController {
 
   private final LongPolls assignmentPolls;
   private final Map<LogId, JobController> jobsByLogId = new LinkedHashMap<>();
-  private final BarrierWindow barrierWindow = new BarrierWindow();
 
   private long lastFlushActiveNanos;
   private long lastStorageUpdateActiveNanos;
@@ -74,13 +72,7 @@ final class ClusterController {
     blobs = new BlobService(term, backgroundCommands);
     health = new HealthController(term, workers, blobs.getNodes(), jobsByLogId.values());
     defaultReadBudget = new DefaultReadBudget(term, blobs.getNodes()::getUpNodeCount);
-    assignmentPolls =
-        new LongPolls(
-            term.getLoop(),
-            () ->
-                term.getOptions()
-                    .pollTimeouts()
-                    .getHeartbeatTimeout(workers.estimateAvailableCount()));
+    assignmentPolls = new LongPolls(term.getLoop(), this::getHeartbeatTimeout);
     term.setAssignmentListener(this::announceAssignments);
   }
 
@@ -131,10 +123,6 @@ final class ClusterController {
     }
     advanceJobs(isForced);
     defaultReadBudget.advanceState();
-    if (timeouts.isLargeGroup(workers.estimateAvailableCount())
-        && barrierWindow.shouldReleaseHeartbeats(getNanosUntilBarrier())) {
-      assignmentPolls.releaseAll();
-    }
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();
   }
@@ -215,6 +203,7 @@ final class ClusterController {
                     .ifPresent(
                         job -> job.getWriters().recordClosedWriter(poll.getWorker(), generation)));
     return assignmentPolls.answerPoll(
+        poll.getWorker().getNodeId(),
         () -> poll.getLeaving() || lacksAssignments(poll),
         () -> {
           // The level may have risen while the poll was held.
@@ -229,6 +218,14 @@ final class ClusterController {
         });
   }
 
+  Duration getHeartbeatTimeout() {
+    return term.getOptions().pollTimeouts().getHeartbeatTimeout(workers.estimateAvailableCount());
+  }
+
+  void releaseHeartbeatEarly(String workerId) {
+    assignmentPolls.releaseEarly(workerId);
+  }
+
   BlobHeartbeatResponse recordBlobHeartbeat(BlobHeartbeatRequest heartbeat) {
     featureLevels.admitNode(heartbeat.getNode().getNodeId(), heartbeat.getNodeVersion());
     if (blobs.getNodes().isLastUnknownNode(heartbeat.getNode().getNodeId())) {
@@ -238,11 +235,9 @@ final class ClusterController {
     return blobs.recordHeartbeat(heartbeat).toBuilder()
         .setNextBarrierInMs(delay.compareTo(MAX_ANNOUNCED_BARRIER_DELAY) > 0 ? 0 : delay.toMillis())
         .setMinHeartbeatIntervalMs(
-            BarrierWindow.shortenInterval(
-                    term.getOptions()
-                        .pollTimeouts()
-                        .getBlobHeartbeatInterval(blobs.getNodes().getUpNodeCount()),
-                    delay.toNanos())
+            term.getOptions()
+                .pollTimeouts()
+                .getBlobHeartbeatInterval(blobs.getNodes().getUpNodeCount())
                 .toMillis())
         .build();
   }

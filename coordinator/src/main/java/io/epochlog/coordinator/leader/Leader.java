@@ -105,6 +105,21 @@ public final class Leader {
     return cluster.prepareHandover();
   }
 
+  /** Counts a message of a worker as its heartbeat. */
+  public void recordExchange(String workerId) {
+    term.getHealth().recordHeartbeat(workerId);
+  }
+
+  /** Answers the held heartbeat of a worker, if half of its timeout has passed. */
+  public void releaseHeartbeatEarly(String workerId) {
+    cluster.releaseHeartbeatEarly(workerId);
+  }
+
+  /** Returns how long a worker's heartbeat is held. */
+  public Duration getHeartbeatTimeout() {
+    return cluster.getHeartbeatTimeout();
+  }
+
   /** Answers a request, or throws or fails with an {@link RpcException}. */
   public CompletableFuture<Response.Builder> handleRequest(Request request) {
     if (request.hasCommandIdentity()

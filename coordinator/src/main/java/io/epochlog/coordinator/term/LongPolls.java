@@ -5,7 +5,9 @@ import io.epochlog.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,6 +21,7 @@ public final class LongPolls {
   private final EventLoop loop;
   private final Supplier<Duration> timeout;
   private final Deque<Poll> polls = new ArrayDeque<>();
+  private final Map<String, Poll> pollsByCallerId = new HashMap<>();
 
   /** Creates a set whose polls all have the same {@code timeout}. */
   public LongPolls(EventLoop loop, Duration timeout) {
@@ -50,25 +53,43 @@ public final class LongPolls {
     return released.thenApply(_ -> response.get());
   }
 
+  /** Like the other methods, for a poll that {@link #releaseEarly} can answer. */
+  public <T> CompletableFuture<T> answerPoll(
+      String callerId, BooleanSupplier hasUpdate, Supplier<T> response) {
+    CompletableFuture<T> answer = answerPoll(hasUpdate, response);
+    if (!answer.isDone()) {
+      Poll poll = polls.getLast();
+      pollsByCallerId.put(callerId, poll);
+      poll.released().whenComplete((_, _) -> pollsByCallerId.remove(callerId, poll));
+    }
+    return answer;
+  }
+
+  /** Answers the poll of {@code callerId} if half of its timeout has passed. */
+  public void releaseEarly(String callerId) {
+    Poll poll = pollsByCallerId.get(callerId);
+    if (poll != null && poll.deadlineNanos() - loop.getNanoTime() <= timeout.get().toNanos() / 2) {
+      poll.released().complete(null);
+    }
+  }
+
   public int getPollCount() {
     return polls.size();
   }
 
   /** Answers every poll. */
   public void releaseAll() {
-    releaseOldest(polls.size());
-  }
-
-  /** Answers up to {@code count} of the oldest polls. */
-  public void releaseOldest(int count) {
-    for (int remaining = count; remaining > 0 && !polls.isEmpty(); remaining--) {
+    for (int remaining = polls.size(); remaining > 0 && !polls.isEmpty(); remaining--) {
       polls.remove().released().complete(null);
     }
   }
 
   /** Answers the polls that have an update. */
   public void releaseUpdated() {
-    List<Poll> updated = polls.stream().filter(poll -> poll.hasUpdate().getAsBoolean()).toList();
+    List<Poll> updated =
+        polls.stream()
+            .filter(poll -> poll.released().isDone() || poll.hasUpdate().getAsBoolean())
+            .toList();
     polls.removeAll(Set.copyOf(updated));
     updated.forEach(poll -> poll.released().complete(null));
   }

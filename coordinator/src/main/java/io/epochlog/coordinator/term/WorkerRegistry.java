@@ -11,6 +11,7 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.WorkerRecord;
+import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
@@ -31,10 +32,11 @@ import org.jspecify.annotations.Nullable;
 /** The workers' sessions, and which of the workers {@link NodeHealth} allows to be planned. */
 public final class WorkerRegistry {
   /**
-   * Live workers find a new leader within this time of each other. One pause of the leader counts
-   * for no more.
+   * Live workers find a new leader within this time of each other, because each starts to search
+   * this long after its last answer.
    */
-  private static final Duration MAX_ARRIVAL_GAP = Duration.ofMillis(200);
+  private static final Duration MAX_ARRIVAL_GAP =
+      CoordinatorClient.Options.DEFAULT.leaderProbeDelay();
 
   private static final class Session {
     private final PollAssignmentsRequest firstPoll;

@@ -431,7 +431,7 @@ public final class WriterController implements WriteProtocol {
                 || needsEarlyBarrier(current))) {
       deadlineStarted = false;
       changeState(new WriterState.Collecting(current));
-      polls.releaseGradually((current.getSegmentEndNanos() - term.getLoop().getNanoTime()) / 2);
+      polls.releaseAll();
     }
   }
 

@@ -49,9 +49,6 @@ public final class WriterPolls {
   private static final long AMPLE_CREDIT_MILLIS = 4_000;
 
   private static final long MIN_AMPLE_CREDIT_BYTES = 256 << 10;
-  private static final Duration BATCH_INTERVAL = Duration.ofMillis(5);
-  private static final int MIN_BATCH_SIZE = 5;
-
   private final Term term;
   private final LogState log;
   private final BlobService blobs;
@@ -155,27 +152,6 @@ public final class WriterPolls {
   void releaseAll() {
     shortPolls.releaseAll();
     longPolls.releaseAll();
-  }
-
-  /**
-   * Answers the held polls in batches within {@code durationNanos}. A barrier's delay is relative,
-   * so a writer whose response waits in a burst would cut late.
-   */
-  void releaseGradually(long durationNanos) {
-    int batchCount = (int) Math.max(1, durationNanos / BATCH_INTERVAL.toNanos());
-    int batchSize = Math.max(MIN_BATCH_SIZE, Math.ceilDiv(creditHolders.size(), batchCount));
-    releaseBatches(shortPolls, shortPolls.getPollCount(), batchSize);
-    releaseBatches(longPolls, longPolls.getPollCount(), batchSize);
-  }
-
-  private void releaseBatches(LongPolls polls, int pollCount, int batchSize) {
-    for (int start = batchSize; start < pollCount; start += batchSize) {
-      int count = Math.min(batchSize, pollCount - start);
-      term.getLoop()
-          .schedule(
-              BATCH_INTERVAL.multipliedBy(start / batchSize), () -> polls.releaseOldest(count));
-    }
-    polls.releaseOldest(Math.min(batchSize, pollCount));
   }
 
   public void failAll() {

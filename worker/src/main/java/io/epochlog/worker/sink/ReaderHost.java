@@ -13,7 +13,7 @@ import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.client.stream.SegmentSchedule;
 import io.epochlog.client.stream.SinkTaskClient;
 import io.epochlog.core.runtime.GuardedLoop;
-import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.SinkTaskMessages;
@@ -61,7 +61,7 @@ public final class ReaderHost {
    */
   public ReaderHost(
       NodeRuntime runtime,
-      Function<Endpoint, CoordinatorClient> clientFactory,
+      Function<Endpoint, CoordinatorCaller> clientFactory,
       WorkerIdentity worker,
       ReaderOptions options,
       ConnectorRegistry connectors,

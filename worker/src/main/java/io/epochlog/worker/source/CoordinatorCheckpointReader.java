@@ -5,7 +5,7 @@ import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.runtime.GuardedLoop;
-import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.Request;
 import java.time.Duration;
@@ -18,7 +18,7 @@ final class CoordinatorCheckpointReader implements CheckpointReader {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private final GuardedLoop loop;
-  private final CoordinatorClient coordinator;
+  private final CoordinatorCaller coordinator;
   private final Request request;
 
   CoordinatorCheckpointReader(WriterContext context, String logId) {

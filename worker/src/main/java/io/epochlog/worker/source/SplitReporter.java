@@ -9,7 +9,7 @@ import io.epochlog.client.isolation.DeadLetterCounter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
-import io.epochlog.rpc.CoordinatorClient;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.proto.ReportSplitsRequest;
 import io.epochlog.rpc.proto.ReportSplitsResponse;
 import io.epochlog.rpc.proto.Request;
@@ -35,7 +35,7 @@ final class SplitReporter {
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
   private final GuardedLoop loop;
-  private final CoordinatorClient coordinator;
+  private final CoordinatorCaller coordinator;
   private final SourceCaller caller;
   private final SourceMonitor monitor;
   private final String logId;

@@ -12,6 +12,12 @@ public final class BarrierSchedule {
   /** Covers answering a writer's poll and receiving its next one on a slow core, twice over. */
   private static final long LEAD_NANOS_PER_WRITER = 2_000_000;
 
+  /**
+   * Up to this interval, the reply after a commit announces the next barrier. An urgent barrier
+   * cannot precede an announced one, so longer intervals announce theirs later.
+   */
+  private static final long MAX_LEAD_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final long ALIGNMENT_NANOS = Duration.ofMillis(25).toNanos();
 
   private final EventLoop loop;
@@ -99,7 +105,9 @@ public final class BarrierSchedule {
   /** Returns the time until the next barrier should be sent to {@code writerCount} writers. */
   public long getNanosUntilAnnouncement(int writerCount) {
     return getNanosUntilDue()
-        - Math.min(BASE_LEAD_NANOS + writerCount * LEAD_NANOS_PER_WRITER, getIntervalNanos() / 4);
+        - (getIntervalNanos() <= MAX_LEAD_NANOS
+            ? MAX_LEAD_NANOS
+            : Math.min(BASE_LEAD_NANOS + writerCount * LEAD_NANOS_PER_WRITER, MAX_LEAD_NANOS));
   }
 
   /** Makes an aborted barrier due again. */
