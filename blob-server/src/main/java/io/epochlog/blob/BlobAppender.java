@@ -117,6 +117,7 @@ final class BlobAppender {
               monitor.finishWrite(startNanos);
               if (failure == null) {
                 context.inventory().extendReplica(replica, byteCount);
+                cacheAppends(offset, batch);
                 completeAppends(batch, null);
               } else {
                 // The kernel may have dropped the dirty pages, so a later fsync proves nothing.
@@ -139,6 +140,14 @@ final class BlobAppender {
     writer.syncData();
     if (offset == 0) {
       disk.syncDirectory();
+    }
+  }
+
+  private void cacheAppends(long startOffset, List<PendingAppend> appends) {
+    long offset = startOffset;
+    for (PendingAppend append : appends) {
+      context.recentAppends().addAppend(replica, offset, append.bytes());
+      offset += append.bytes().readableBytes();
     }
   }
 

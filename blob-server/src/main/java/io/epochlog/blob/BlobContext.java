@@ -7,7 +7,16 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 
 /** What the parts of a blob server share. All of them are confined to {@code loop}. */
-record BlobContext(EventLoop loop, BlobDisk disk, Inventory inventory, BlobServerOptions options) {
+record BlobContext(
+    EventLoop loop,
+    BlobDisk disk,
+    Inventory inventory,
+    RecentAppends recentAppends,
+    BlobServerOptions options) {
+  BlobContext(EventLoop loop, BlobDisk disk, Inventory inventory, BlobServerOptions options) {
+    this(loop, disk, inventory, new RecentAppends(options.reads().recentAppendBytes()), options);
+  }
+
   /** Blocking work without a result. */
   @FunctionalInterface
   interface DiskTask {

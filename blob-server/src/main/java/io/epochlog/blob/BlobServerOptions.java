@@ -15,7 +15,7 @@ public record BlobServerOptions(
           Long.MAX_VALUE,
           256 << 20,
           new Appends(32, 128 << 20, Duration.ofSeconds(10), Duration.ofSeconds(10)),
-          new Reads(8, 8, 8 << 20, 4096, Duration.ofSeconds(2), 48 << 20),
+          new Reads(8, 8, 8 << 20, 4096, Duration.ofSeconds(2), 48 << 20, 64 << 20),
           new Maintenance(Duration.ofMillis(250), 2, 1 << 20, 8 << 20, Duration.ofSeconds(60)));
 
   /**
@@ -39,6 +39,7 @@ public record BlobServerOptions(
    * @param maxQueueLength waiting reads in each class
    * @param maxQueueWait after which a waiting read is refused; below the clients' read timeout
    * @param maxReplyBytes bytes in each class that have been read and not yet sent
+   * @param recentAppendBytes the heap for the last appends, which tail readers get without the disk
    */
   public record Reads(
       int tailConcurrency,
@@ -46,7 +47,8 @@ public record BlobServerOptions(
       int maxBackgroundBytes,
       int maxQueueLength,
       Duration maxQueueWait,
-      long maxReplyBytes) {}
+      long maxReplyBytes,
+      int recentAppendBytes) {}
 
   /**
    * Limits of heartbeats, repair and verification.

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads bytes of local replicas. Whoever uses the bytes verifies them. */
@@ -90,8 +91,28 @@ final class ReadService {
         readClass,
         byteCount,
         () ->
-            executor.submit(
-                context.loop(), () -> readFromDisk(context.disk(), allocator, id, extents)));
+            Optional.of(context.recentAppends())
+                // The other classes also find damage on the disk.
+                .filter(_ -> readClass == ReadClass.TAIL)
+                .flatMap(appends -> appends.findSlices(replica, extents))
+                .map(slices -> readFromMemory(slices, byteCount))
+                .orElseGet(
+                    () ->
+                        executor.submit(
+                            context.loop(),
+                            () -> readFromDisk(context.disk(), allocator, id, extents))));
+  }
+
+  private CompletableFuture<ByteBuf> readFromMemory(
+      List<RecentAppends.Slice> slices, int byteCount) {
+    // The direct executor turns a failed allocation into a failed future.
+    return CompletableFuture.supplyAsync(
+        () -> {
+          ByteBuf bytes = allocateBuffer(allocator, byteCount);
+          context.recentAppends().copySlices(slices, bytes);
+          return bytes;
+        },
+        Runnable::run);
   }
 
   static ByteBuf readFromDisk(

@@ -42,6 +42,25 @@ class ReadTest {
   }
 
   @Test
+  void servesOnlyTailReadsOfTheLastAppendsFromMemory() {
+    Replica node = cluster.startServer(disk);
+    for (int index = 0; index < 10; index++) {
+      cluster.appendFrames(node, blob, index, index + 1).join();
+    }
+    List<FrameRange> lastFrames = blob.frames().subList(6, 10);
+
+    assertThat(cluster.readFrames(1, lastFrames, ReadPriority.TAIL, node).join())
+        .isEqualTo(blob.copyFrames(6, 10));
+    assertThat(disk.listOperations("read")).isEmpty();
+    assertThat(cluster.readFrames(1, lastFrames, ReadPriority.HISTORICAL, node).join())
+        .isEqualTo(blob.copyFrames(6, 10));
+    assertThat(disk.listOperations("read")).hasSize(1);
+    assertThat(cluster.readFrames(1, blob.frames(), ReadPriority.TAIL, node).join())
+        .isEqualTo(blob.content());
+    assertThat(disk.listOperations("read")).hasSize(2);
+  }
+
+  @Test
   void dividesRangesThatExceedTheLimitOfOneRead() {
     TestBlob large = TestBlob.create(1, (BlobClient.MAX_READ_BYTES >> 20) + 1, 1 << 20);
 
@@ -218,7 +237,7 @@ class ReadTest {
     ReadScheduler scheduler =
         new ReadScheduler(
             cluster.endpoint.getLoop(),
-            new BlobServerOptions.Reads(2, 2, 1000, 10, Duration.ofMillis(100), 150),
+            new BlobServerOptions.Reads(2, 2, 1000, 10, Duration.ofMillis(100), 150, 0),
             () -> 0);
     ByteBuf unsent = scheduleRead(scheduler, ReadClass.HISTORICAL).join();
 

@@ -62,7 +62,7 @@ final class TestCluster implements AutoCloseable {
         Long.MAX_VALUE,
         1 << 20,
         new BlobServerOptions.Appends(4, 1 << 20, idleTimeout, TIMEOUT),
-        new BlobServerOptions.Reads(2, 4, 1, 16, TIMEOUT, 1 << 20),
+        new BlobServerOptions.Reads(2, 4, 1, 16, TIMEOUT, 1 << 20, 8 << 10),
         new BlobServerOptions.Maintenance(Duration.ofMillis(10), 2, 2500, 1 << 30, scrubPause));
   }
 

@@ -86,7 +86,8 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
             draws.drawMagnitude(100, 100_000),
             draws.drawMagnitude(2, 100),
             Duration.ofSeconds(2),
-            draws.drawMagnitude(5000, 1_000_000)),
+            draws.drawMagnitude(5000, 1_000_000),
+            16 << 10),
         new BlobServerOptions.Maintenance(
             Duration.ofMillis(250),
             draws.drawInt(1, 2),
