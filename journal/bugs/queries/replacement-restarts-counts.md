@@ -12,7 +12,7 @@ An independent model tester of this fix selected a second, equal count before th
 
 A second independent model tester found two remainders. The advice for equal counts used the table's names as the keys of `column_names`, so `sink update` refused it for a count that was already mapped. It now uses the query's (`advisesTheExchangeOfMappedCountsByTheirNamesInTheQuery`, which failed before).
 
-**Open.** A replacement can give the former count's name to a different count, and 76 of 200 groups were then wrong. The table has the same columns whether the user has only added the new one, which must stop, or has renamed the former column and added its name again, which must go on. A confirmation by the operator would separate them; it was not built, and no other code was tried. The expected failure is `keepsANullSumAfterAReplacementThatRedefinesACountsName`.
+**Fixed in 0.6.0.** A replacement can give the former count's name to a different count, and 76 of 200 groups were then wrong. The table has the same columns whether the user has only added the new one, which must stop, or has renamed the former column and added its name again, which must go on. Both now stop, until `column_names` keeps the count in its former column, which the queries alone prove (`stopsAReplacementThatRedefinesACountsName`, which failed before).
 
 Copying the counts, or comparing the two columns, was not built: either reads the whole table within a claim's 3 s. A rename reads no row, and leaves no outdated column for a later query.
 

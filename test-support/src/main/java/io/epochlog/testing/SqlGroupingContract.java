@@ -121,19 +121,6 @@ public abstract class SqlGroupingContract {
         "0.75 second", () -> assertThat(group).isEqualTo("0.25 second"));
   }
 
-  @Test
-  void removesTheValueOfARetractedRowFromLast() throws Exception {
-    commitRow(0, 1, "a", 0.5, "first");
-    commitRow(0, 2, "a", 0.25, "second");
-
-    commitRetraction(0.25, "second");
-
-    String group = readGroup();
-    ExpectedFailure.assertFailsWith(
-        "but was: \"0.5 second\"",
-        () -> assertThat(group.replace("0.50", "0.5")).isEqualTo("0.5 first"));
-  }
-
   /** Each query lists its sum, its row count and its value count. */
   @ParameterizedTest
   @CsvSource({
@@ -211,16 +198,19 @@ public abstract class SqlGroupingContract {
   }
 
   @Test
-  void keepsANullSumAfterAReplacementThatRedefinesACountsName() throws Exception {
+  void stopsAReplacementThatRedefinesACountsName() throws Exception {
     String next = "s n m";
     FakeCatalog.FakeJob job = submitCountedSum("s m n");
     commitSum(job, "s m n", null);
     job.replaceSink(createSumOptions(next), ReplacementKind.INHERITED);
 
-    commitSum(job, next, Operation.DELETE, 0L);
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(job, next, null))
+        .contains("column_names: {n: m, m: n}");
+    job.updateSink(
+        createSumOptions(next).withOption("column_names.n", "m").withOption("column_names.m", "n"));
 
-    String sum = readSum(next);
-    ExpectedFailure.assertFailsWith("0 0 1", () -> assertThat(sum).startsWith("null "));
+    commitSum(job, next, Operation.DELETE, 0L);
+    assertThat(readSum("s m n")).isEqualTo("null 1 0");
   }
 
   @Test
@@ -269,30 +259,55 @@ public abstract class SqlGroupingContract {
     assertThat(readSum(next)).isEqualTo("0 2 1");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void countsNoRowOfAJobWithOtherSums(boolean sharesRowCount) throws Exception {
+  @Test
+  void stopsAJobWithOtherSumsUntilItHasItsOwnRowCount() throws Exception {
     String names = "s _row_count _count_s";
-    String otherNames = sharesRowCount ? "t _row_count _count_t" : "t r _count_t";
+    String otherNames = "t _row_count _count_t";
     FakeCatalog catalog = new FakeCatalog();
     FakeCatalog.FakeJob job =
         catalog.submitJob(createSumSchema(names), "a").addSink(createSumOptions(names));
     commitSum(job, names, 5L);
     alterTable("ADD COLUMN t numeric");
-    alterTable("ADD COLUMN r bigint");
-    commitSum(
-        catalog.submitJob(createSumSchema(otherNames), "b").addSink(createSumOptions(otherNames)),
-        otherNames,
-        7L);
+    FakeCatalog.FakeJob other =
+        catalog.submitJob(createSumSchema(otherNames), "b").addSink(createSumOptions(otherNames));
+
+    SinkContract.assertFailure(SinkException.Kind.REJECTED, () -> commitSum(other, otherNames, 7L))
+        .contains("job0", "column_names: {_row_count: _row_count_job1}");
+    other.updateSink(
+        createSumOptions(otherNames).withOption("column_names._row_count", "_row_count_job1"));
+    commitSum(other, otherNames, 7L);
 
     commitSum(job, names, Operation.DELETE, 5L);
+    assertThat(readSum(names)).isEqualTo("0 0 0");
+  }
+
+  @Test
+  void countsNoRowOfAnotherClustersJobWithOtherSums() throws Exception {
+    String names = "s _row_count _count_s";
+    String otherNames = "t _row_count _count_t";
+    FakeCatalog.FakeJob job = submitCountedSum(names);
+    alterTable("ADD COLUMN t numeric");
+    FakeCatalog.FakeJob other = new FakeCatalog().submitJob(createSumSchema(otherNames), "b");
+    commitSum(other.addSink(createSumOptions(otherNames)), otherNames, 7L);
+
+    commitSum(job, names, Operation.DELETE, 0L);
 
     String sum = readSum(names);
-    if (sharesRowCount) {
-      ExpectedFailure.assertFailsWith("null 1 0", () -> assertThat(sum).startsWith("0 "));
-    } else {
-      assertThat(sum).isEqualTo("0 0 0");
+    ExpectedFailure.assertFailsWith("null 1 0", () -> assertThat(sum).startsWith("0 "));
+  }
+
+  @Test
+  void sharesTheRowCountWithAJobThatHasTheSameSum() throws Exception {
+    String names = "s _row_count _count_s";
+    FakeCatalog catalog = new FakeCatalog();
+    for (String split : List.of("a", "b")) {
+      commitSum(
+          catalog.submitJob(createSumSchema(names), split).addSink(createSumOptions(names)),
+          names,
+          5L);
     }
+
+    assertThat(readSum(names)).isEqualTo("10 2 2");
   }
 
   /** Submits a job whose only group has the value 0. */
@@ -375,15 +390,6 @@ public abstract class SqlGroupingContract {
             statement.executeQuery("SELECT " + names.replace(" ", ", ") + " FROM events")) {
       assertThat(rows.next()).isTrue();
       return rows.getString(1) + " " + rows.getString(2) + " " + rows.getString(3);
-    }
-  }
-
-  private void commitRetraction(double value, String note) throws SinkException {
-    SinkClaim claim = new SinkClaim(sinkId, new Generation(1), 0, new VnodeRange(0, 1));
-    try (SinkDriver driver =
-        createDriver(createOptions(/* isKeyNullable= */ false, Aggregate.LAST), claim)) {
-      driver.claimVnodes();
-      driver.setEpoch(3).addChange(Operation.DELETE, 0, "a", value, note).commitRows();
     }
   }
 

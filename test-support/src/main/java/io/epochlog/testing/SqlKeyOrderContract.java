@@ -388,7 +388,6 @@ public abstract class SqlKeyOrderContract {
     Job job = new Job(getConnectionOptions());
     job.commitRow(INSERT, "a", 0, 1);
     job.commitRow(INSERT, "A", 1, 2);
-
     assertStops(() -> job.commitRow(INSERT, "a", 1, 3));
     assertThat(queryColumn("SELECT version FROM events")).containsExactly("2");
   }
@@ -540,17 +539,18 @@ public abstract class SqlKeyOrderContract {
   void comparesWithItsOwnRowsFromBeforeTheCheckStarted() throws Exception {
     Job job = createJob(TableKind.CREATED_BY_SINK);
     job.commitUncheckedRow("a", 0);
-
     assertStops(() -> job.commitRow(INSERT, "a", 1, 2));
   }
 
-  @Test
-  void comparesWithRowsFromBeforeTheCheckInATableWithoutPositionColumns() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsAtOwnRowsWithoutPositionsUntilAnAcceptanceOrABarrier(boolean accepts) throws Exception {
     Job job = createJob(TableKind.WITHOUT_POSITION_COLUMNS);
     job.commitUncheckedRow("a", 0);
-
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to", () -> assertStops(() -> job.commitRow(INSERT, "a", 1, 2)));
+    assertStops(() -> job.commitRow(INSERT, "a", 1, 2));
+    job.acceptOrder(accepts ? 1 : 0);
+    job.barrierEpochs = accepts ? List.of() : List.of(1L);
+    job.commitRow(INSERT, "a", 1, 2);
   }
 
   @Test

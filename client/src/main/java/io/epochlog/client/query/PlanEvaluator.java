@@ -33,7 +33,7 @@ final class PlanEvaluator implements QueryEvaluator {
     this.plan = plan;
     output = new RowBatch(outputSchema);
     int maxRowCount =
-        Math.min(MAX_PART_ROW_COUNT, 1 + MAX_PART_FIXED_BYTES / output.getFixedMemoryBytesPerRow());
+        Math.min(MAX_PART_ROW_COUNT, 2 + MAX_PART_FIXED_BYTES / output.getFixedMemoryBytesPerRow());
     ExpressionCompiler compiler = new ExpressionCompiler(logSchema, inputSchema, maxRowCount);
     filter = plan.hasFilter() ? compiler.compileCondition(plan.getFilter()) : null;
     columns =
@@ -54,6 +54,13 @@ final class PlanEvaluator implements QueryEvaluator {
     for (int fromRow = 0; fromRow < rows.getRowCount(); fromRow += selected.inputCount) {
       selected.fromRow = fromRow;
       selected.inputCount = Math.min(selected.indexes.length, rows.getRowCount() - fromRow);
+      int endRow = fromRow + selected.inputCount;
+      if (endRow < rows.getRowCount()
+          && rows.getOperation(endRow - 1) == Operation.UPDATE_BEFORE
+          && rows.getOperation(endRow) == Operation.UPDATE_AFTER) {
+        // RetractionCheck compares the outputs of an update's two rows.
+        selected.inputCount--;
+      }
       try {
         evaluatePart(rows);
       } catch (ArithmeticException e) {
@@ -85,6 +92,7 @@ final class PlanEvaluator implements QueryEvaluator {
     for (int row = 0; hasRetractions && row < selected.count; row++) {
       if (Operation.isRetraction(output.getOperationCodes()[row])) {
         retractions.checkOutputRow(output, row);
+        retractions.checkLastValues(rows, selected, output, row);
       }
     }
   }

@@ -2,12 +2,14 @@ package io.epochlog.client.query;
 
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Rejects the retractions that a grouped query cannot subtract exactly. */
@@ -16,10 +18,21 @@ final class RetractionCheck {
       "to aggregate only the added rows, set retractions: ignore in the sink, and run job update";
 
   private final QueryPlan plan;
+  private final int[] keyIndexes;
   private final int[] nonKeyIndexes;
+
+  /**
+   * The output columns of {@code last}, unless the user accepts that they keep retracted values.
+   */
+  private final int[] lastIndexes;
 
   RetractionCheck(QueryPlan plan, Schema inputSchema) {
     this.plan = plan;
+    keyIndexes = inputSchema.getKeyIndexes();
+    lastIndexes =
+        IntStream.range(0, needsAllColumns(plan) ? plan.getColumnsCount() : 0)
+            .filter(index -> plan.getColumns(index).getAggregate() == QueryColumn.Aggregate.LAST)
+            .toArray();
     nonKeyIndexes =
         IntStream.range(0, inputSchema.getColumnCount())
             .filter(index -> !inputSchema.key().contains(inputSchema.getColumn(index).name()))
@@ -65,6 +78,53 @@ final class RetractionCheck {
             rows, row, "affects the column %s, and %s".formatted(column.getName(), reason));
       }
     }
+  }
+
+  /**
+   * Checks the retraction at {@code row} of {@code output} for a value of {@code last}, whose
+   * predecessor no sink stores. An update passes unless its second row shows that the group gets no
+   * new value.
+   */
+  void checkLastValues(RowBatch input, SelectedRows selected, RowBatch output, int row)
+      throws SinkException {
+    for (int index : lastIndexes) {
+      ColumnVector values = output.getColumn(index);
+      if (values.isNull(row)
+          || (output.getOperation(row) == Operation.UPDATE_BEFORE
+              && (!startsUpdate(input, selected.fromRow + selected.indexes[row])
+                  || (isNextRowInGroup(selected, output, row) && !values.isNull(row + 1))))) {
+        continue;
+      }
+      throw createError(
+          output,
+          row,
+          "removes a value of the column %s, and last cannot restore the previous one; to keep the removed value, set retractions: trust"
+              .formatted(plan.getColumns(index).getName()));
+    }
+  }
+
+  /** Returns whether the row after {@code row} is an UPDATE_AFTER of the same key. */
+  private boolean startsUpdate(RowBatch rows, int row) {
+    return row + 1 < rows.getRowCount()
+        && rows.getOperation(row + 1) == Operation.UPDATE_AFTER
+        && rows.getVnode(row + 1) == rows.getVnode(row)
+        && equalsNextRow(rows, keyIndexes, row);
+  }
+
+  private static boolean isNextRowInGroup(SelectedRows selected, RowBatch output, int row) {
+    return row + 1 < selected.count
+        && selected.indexes[row + 1] == selected.indexes[row] + 1
+        && equalsNextRow(output, output.getSchema().getKeyIndexes(), row);
+  }
+
+  private static boolean equalsNextRow(RowBatch rows, int[] columnIndexes, int row) {
+    for (int index : columnIndexes) {
+      ColumnVector values = rows.getColumn(index);
+      if (!Objects.deepEquals(values.getObject(row), values.getObject(row + 1))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean hasOnlyKey(RowBatch rows, int row) {

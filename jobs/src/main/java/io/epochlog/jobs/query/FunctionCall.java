@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A call with positional arguments and at most a FILTER. The name is in lower case. */
 record FunctionCall(String name, List<Expression> arguments, @Nullable Expression filter) {
+  private static final List<String> NAMES =
+      List.of("count", "sum", "min", "max", "last", "date_trunc", "date_bin");
+
   /** Returns nothing if {@code expression} is no call, and refuses any other modifier. */
   static Optional<FunctionCall> parseCall(Expression expression) {
     return switch (SelectParser.removeParentheses(expression)) {
@@ -44,17 +47,19 @@ record FunctionCall(String name, List<Expression> arguments, @Nullable Expressio
   }
 
   private static FunctionCall parsePlainCall(Function call) {
+    String name = parseName(call.getName());
     refuseFeature(call.isDistinct(), "DISTINCT in an aggregate");
     List<Expression> arguments =
         call.getParameters() == null ? List.of() : List.copyOf(call.getParameters());
     QueryErrors.requireSameSql(
         call, call.getName() + "(" + Objects.toString(call.getParameters(), "") + ")");
-    return new FunctionCall(Identifiers.parseName(call.getName()), arguments, null);
+    return new FunctionCall(name, arguments, null);
   }
 
   private static FunctionCall parseFilteredCall(AnalyticExpression call) {
     refuseFeature(call.getType() == AnalyticType.OVER, "a window function (OVER)");
     refuseFeature(call.getType() != AnalyticType.FILTER_ONLY, "WITHIN GROUP");
+    String name = parseName(call.getName());
     refuseFeature(call.isDistinct() || call.isUnique(), "DISTINCT in an aggregate");
     AnalyticExpression expected = new AnalyticExpression();
     expected.setName(call.getName());
@@ -63,8 +68,17 @@ record FunctionCall(String name, List<Expression> arguments, @Nullable Expressio
     expected.setFilterExpression(call.getFilterExpression());
     QueryErrors.requireSameSql(call, expected);
     return new FunctionCall(
-        Identifiers.parseName(call.getName()),
-        Stream.ofNullable(call.getExpression()).toList(),
-        call.getFilterExpression());
+        name, Stream.ofNullable(call.getExpression()).toList(), call.getFilterExpression());
+  }
+
+  /** Precedes the check of modifiers, whose error advises the call without them. */
+  private static String parseName(String identifier) {
+    String name = Identifiers.parseName(identifier);
+    if (!NAMES.contains(name)) {
+      throw QueryErrors.createError(
+          "the function %s is not supported; expected %s or %s",
+          name, String.join(", ", NAMES.subList(0, NAMES.size() - 1)), NAMES.getLast());
+    }
+    return name;
   }
 }

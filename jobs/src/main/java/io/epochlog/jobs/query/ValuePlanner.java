@@ -113,14 +113,9 @@ record ValuePlanner(Schema logSchema, String tableName) {
           "the aggregate %s must be a whole column of SELECT", call.name());
     }
     QueryExpression.Builder bucket =
-        switch (call.name()) {
-          case "date_trunc" -> TimeBuckets.planTruncation(call);
-          case "date_bin" -> TimeBuckets.planBin(call, /* dropsOffset= */ false);
-          default ->
-              throw QueryErrors.createError(
-                  "the function %s is not supported; expected count, sum, min, max, last, date_trunc or date_bin",
-                  call.name());
-        };
+        call.name().equals("date_trunc")
+            ? TimeBuckets.planTruncation(call)
+            : TimeBuckets.planBin(call, /* dropsOffset= */ false);
     QueryErrors.refuseFeature(call.filter() != null, "FILTER on " + call.name());
     QueryExpression time = planValue(call.arguments().get(1));
     if (!getType(time).isTemporal()) {

@@ -13,6 +13,7 @@ import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Tests what a planned query makes of filtered rows and retractions. */
@@ -62,6 +64,58 @@ final class QueryEvaluationTest {
 
     assertThatThrownBy(() -> evaluateRows(createOptions(plan)))
         .hasMessageContaining("has only a key");
+  }
+
+  @Test
+  void namesAnUnsupportedFunctionBeforeItsModifiers() {
+    String sql = "SELECT id, array_agg(amount ORDER BY version) FROM log GROUP BY 1";
+
+    assertThatThrownBy(() -> QueryPlanner.planQuery(sql, SCHEMA, true))
+        .hasMessageContaining("the function array_agg is not supported");
+  }
+
+  @Test
+  void rejectsTheDeleteOfAValueOfLastUnlessRetractionsAreTrusted() throws SinkException {
+    addRow(Operation.DELETE, 1.0, null);
+    addRow(Operation.DELETE, 1.0, 5L);
+    QueryPlan.Builder plan = planLast("").toBuilder();
+
+    assertThatThrownBy(() -> evaluateRows(createOptions(plan.build())))
+        .hasMessageContainingAll("sequence 1", "last cannot", "retractions: trust");
+    plan.getGroupingBuilder().setRetractionPolicy(RetractionPolicy.TRUST);
+    assertThat(evaluateRows(createOptions(plan.build()))).hasSize(2);
+  }
+
+  /** The update straddles the evaluator's parts of 1,024 rows. */
+  @ParameterizedTest
+  @CsvSource({"1, 7, true", "1, , false", "2, 7, false", "-1, 7, false"})
+  void acceptsAnUpdateOnlyIfItReplacesTheValueOfLast(
+      double version, @Nullable Long amount, boolean isAccepted) throws SinkException {
+    for (int row = 0; row < 1023; row++) {
+      addRow(Operation.INSERT, 1.0, 5L);
+    }
+    addRow(Operation.UPDATE_BEFORE, 1.0, 5L);
+    addRow(Operation.UPDATE_AFTER, version, amount);
+    ConnectorOptions options = createOptions(planLast("WHERE version > 0"));
+
+    if (isAccepted) {
+      assertThat(evaluateRows(options)).hasSize(1025);
+    } else {
+      assertThatThrownBy(() -> evaluateRows(options))
+          .hasMessageContainingAll("sequence 1023", "last cannot");
+    }
+  }
+
+  @Test
+  void expectedFailureAcceptsALoneUpdateBeforeOfAValueOfLast() throws SinkException {
+    addRow(Operation.UPDATE_BEFORE, 1.0, 5L);
+
+    assertThat(evaluateRows(createOptions(planLast("")))).containsExactly("0 UPDATE_BEFORE");
+  }
+
+  private static QueryPlan planLast(String filter) {
+    return QueryPlanner.planQuery(
+        "SELECT id, version, last(amount) FROM log " + filter + " GROUP BY 1, 2", SCHEMA, true);
   }
 
   private void addRow(Operation operation, @Nullable Double version, @Nullable Long amount) {

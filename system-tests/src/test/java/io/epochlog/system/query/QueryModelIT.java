@@ -76,7 +76,7 @@ class QueryModelIT {
       for (boolean includesKey : List.of(false, true)) {
         addSink(
             isSqlite,
-            "retractions: check",
+            retracts && includesKey ? "retractions: trust" : "retractions: check",
             () -> queries.createGroupedQuery(includesKey, retracts));
       }
       addSink(

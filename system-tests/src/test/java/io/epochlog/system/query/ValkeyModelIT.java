@@ -90,8 +90,13 @@ class ValkeyModelIT {
     RandomQueries queries = new RandomQueries(random);
     for (List<Integer> indexes : List.of(List.of(0), List.of(1), List.of(0, 1))) {
       boolean isSharded = indexes.size() > 1;
-      addSink(indexes, "retractions: check", () -> queries.createGroupedQuery(true, retracts));
-      addSink(indexes, "retractions: check", () -> queries.createGroupedQuery(isSharded, retracts));
+      // The oracle's last keeps the value of a retracted row.
+      String policy = retracts ? "retractions: trust" : "retractions: check";
+      addSink(indexes, policy, () -> queries.createGroupedQuery(true, retracts));
+      addSink(
+          indexes,
+          isSharded ? policy : "retractions: check",
+          () -> queries.createGroupedQuery(isSharded, retracts));
       addSink(indexes, "retractions: ignore", () -> queries.createGroupedQuery(true, false));
       addSink(indexes, "mode: upsert", () -> queries.createFilterQuery(QueryOracle.LATEST_ROWS));
     }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql.order;
 
+import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.SinkFailure;
@@ -11,6 +12,7 @@ import io.epochlog.connector.sql.dialect.PositionTable.Header;
 import io.epochlog.connector.sql.dialect.SqlSession;
 import io.epochlog.connector.sql.ownership.OtherLog;
 import io.epochlog.connector.sql.ownership.TableOwnership;
+import io.epochlog.connector.sql.progress.ProgressStore;
 import io.epochlog.connector.sql.write.TableCatalog;
 import io.epochlog.core.id.LogId;
 import java.sql.Connection;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one connection finds the last position of each key. At first the target's {@link
@@ -38,14 +41,19 @@ public final class KeyPositions {
   private final List<OtherLog> otherLogs;
   private Header header;
 
-  /** Creates the position table if it is missing. Runs in auto-commit mode. */
+  /**
+   * Creates the position table if it is missing. Runs in auto-commit mode.
+   *
+   * @param rule null unless the connection checks key order
+   */
   public KeyPositions(
       SqlSession session,
       Connection connection,
       TableCatalog catalog,
       SinkTables tables,
       LogId logId,
-      TableOwnership ownership)
+      TableOwnership ownership,
+      @Nullable KeyOrderRule rule)
       throws SQLException {
     this.session = session;
     this.connection = connection;
@@ -65,6 +73,8 @@ public final class KeyPositions {
       if (lastForeignEpoch < Long.MAX_VALUE) {
         table.lockEntries(
             otherLogs.stream().map(log -> PositionTable.getEndedLogDigest(log.logId())).toList());
+      } else if (rule != null) {
+        checkEarlierRows(rule);
       }
       table.createHeader(lastForeignEpoch);
     }
@@ -170,6 +180,27 @@ public final class KeyPositions {
             "the writers of table "
                 + tables.target()
                 + " have changed, so the sink repeats its transaction");
+  }
+
+  /** Stops a check that cannot compare later rows with those that its sink wrote without it. */
+  private void checkEarlierRows(KeyOrderRule rule) throws SQLException {
+    if (!tables.hasCommittedRows() || rule.acceptedEpoch() > 0) {
+      return;
+    }
+    long lastEpoch =
+        ProgressStore.readSinkProgress(connection, tables.progress(), tables.sinkId()).stream()
+            .mapToLong(progress -> progress.epoch().value())
+            .max()
+            .orElse(0);
+    if (rule.barrierEpochs().stream().allMatch(barrierEpoch -> barrierEpoch < lastEpoch)
+        && session.mayHaveRows(tables.target())) {
+      throw new SinkFailure(
+          new SinkException(
+              SinkException.Kind.REJECTED,
+              "the check of key order starts, and table %s has no usable _vnode and _epoch that show the splits of this sink's earlier rows, so an older row from another split could replace one unnoticed. To check every row, load a new table with a new job. To check only the rows from now on, run: epochlog sink accept-order %s %s"
+                  .formatted(tables.target(), rule.jobName(), rule.sinkName()),
+              null));
+    }
   }
 
   private void endTransaction() throws SQLException {

@@ -4,6 +4,8 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.ownership.OwnershipChecks;
+import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.connector.sql.ColumnNames;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.TableColumn;
@@ -12,17 +14,20 @@ import io.epochlog.connector.sql.registry.KnownSinks;
 import io.epochlog.connector.sql.registry.TableWriter;
 import io.epochlog.connector.sql.registry.TableWriters;
 import io.epochlog.connector.sql.registry.TargetLocation;
+import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.QueryColumn;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * Stops a new sink whose query has the counts of a stored sum in other columns than the table's
- * last writer. Counts that restart at zero would confuse a sum of zero with null in the existing
- * groups. It compares only column names, so neither the check nor its remedy scans the table.
+ * last writer, or shares a row count with a job that has other sums. Counts that restart at zero
+ * would confuse a sum of zero with null in the existing groups. It compares only column names, so
+ * neither the check nor its remedy scans the table.
  */
 public final class SumCountCheck {
   private static final List<ToIntFunction<QueryColumn.SumCounts>> COUNT_INDEXES =
@@ -45,9 +50,11 @@ public final class SumCountCheck {
             .ownershipContext()
             .map(context -> listColumns(new ConnectorOptions(context.sink().getConnector())))
             .orElse(List.of());
-    if (claim.predecessors().isEmpty()
-        || columns.stream().noneMatch(QueryColumn::hasSumCounts)
-        || location.hasCommittedRows(claim)) {
+    if (!options.isGrouped() || columns.isEmpty() || location.hasCommittedRows(claim)) {
+      return;
+    }
+    checkOtherJobs(columns);
+    if (claim.predecessors().isEmpty() || columns.stream().noneMatch(QueryColumn::hasSumCounts)) {
       return;
     }
     Optional<PredecessorSink> lastWriter = findLastWriter();
@@ -55,17 +62,69 @@ public final class SumCountCheck {
       return;
     }
     Optional<String> problem =
-        new Comparison(
-                location.table(),
-                location.reader().describeTable(location.connection(), location.table()),
-                listColumns(lastWriter.get().options()),
-                columns,
-                options.columnNames())
-            .findProblem();
+        createComparison(listColumns(lastWriter.get().options()), columns).findProblem();
     // The rows may be from another sink task's first commit.
     if (problem.isPresent() && location.hasRows() && !location.hasCommittedRows(claim)) {
       throw new SinkException(SinkException.Kind.REJECTED, problem.get(), null);
     }
+  }
+
+  /**
+   * Rows of a job with other sums must not count in a sum's row count, which would make the sum
+   * null once its own rows are retracted. Jobs that share a sum, as a backfill does, share its
+   * counts.
+   */
+  private void checkOtherJobs(List<QueryColumn> columns) throws SQLException, SinkException {
+    if (!OwnershipChecks.isRecording(claim)) {
+      return;
+    }
+    OwnershipContext context = claim.ownershipContext().orElseThrow();
+    List<JobRecord> jobs = context.catalog().listJobs();
+    List<TableWriter> writers =
+        new TableWriters(location, KnownSinks.fromCatalog(jobs, options)).getWriters();
+    List<QueryColumn> previousColumns =
+        writers.stream()
+            .filter(writer -> writer.belongsTo(claim.logId()) && writer.mayHaveCommitted())
+            .findFirst()
+            .map(writer -> listColumns(jobs, writer))
+            .orElse(List.of());
+    for (TableWriter writer : writers) {
+      if (writer.belongsTo(claim.logId()) || (writer.hasEnded() && !writer.mayHaveCommitted())) {
+        continue;
+      }
+      List<QueryColumn> otherColumns = listColumns(jobs, writer);
+      if (createComparison(otherColumns, previousColumns).findSharedRowCount().isPresent()) {
+        // The stored counts are mixed already, and a replacement must continue them.
+        continue;
+      }
+      Comparison comparison = createComparison(otherColumns, columns);
+      Optional<QueryColumn> count = comparison.findSharedRowCount();
+      if (count.isPresent() && !location.hasCommittedRows(claim)) {
+        String name = count.get().getName();
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "%s has other sums, and also counts its rows in column \"%s\" of table %s, so a sum of zero could become null. Set this sink's option column_names: {%s: %s_%s}, keep its other entries, %sand run epochlog sink update"
+                .formatted(
+                    writer.describeSink(),
+                    name,
+                    location.table(),
+                    comparison.getQueryName(count.get()),
+                    name,
+                    context.job().getName().replace('-', '_'),
+                    count.get().getInternal() ? "" : "add that column to the table, "),
+            null);
+      }
+    }
+  }
+
+  private Comparison createComparison(List<QueryColumn> formerColumns, List<QueryColumn> columns)
+      throws SQLException {
+    return new Comparison(
+        location.table(),
+        location.reader().describeTable(location.connection(), location.table()),
+        formerColumns,
+        columns,
+        options.columnNames());
   }
 
   /** Returns the newest sink that has committed to the table, if it is a predecessor. */
@@ -79,6 +138,16 @@ public final class SumCountCheck {
                     claim.predecessors().stream()
                         .filter(former -> former.sinkId().equals(writer.getSinkId()))
                         .findFirst());
+  }
+
+  /** Returns no column for a sink of another cluster. */
+  private static List<QueryColumn> listColumns(List<JobRecord> jobs, TableWriter writer) {
+    return jobs.stream()
+        .flatMap(job -> job.getTargetsList().reversed().stream())
+        .filter(target -> target.getSinkId().equals(writer.record().getSinkId()))
+        .findFirst()
+        .map(target -> listColumns(new ConnectorOptions(target.getSpec().getConnector())))
+        .orElse(List.of());
   }
 
   /** Returns the columns of the sink's query, with the names that they have in the table. */
@@ -120,10 +189,39 @@ public final class SumCountCheck {
       return Optional.empty();
     }
 
+    /** Returns this query's column that both queries write, and a sum of only one depends on. */
+    Optional<QueryColumn> findSharedRowCount() {
+      if (columns.stream()
+          .anyMatch(
+              sum ->
+                  sum.getAggregate() == QueryColumn.Aggregate.SUM
+                      && findColumn(formerColumns, sum.getName()).isPresent())) {
+        return Optional.empty();
+      }
+      return Stream.concat(streamRowCountNames(columns), streamRowCountNames(formerColumns))
+          .filter(name -> findColumn(formerColumns, name).isPresent())
+          .flatMap(name -> findColumn(columns, name).stream())
+          .findFirst();
+    }
+
+    private Stream<String> streamRowCountNames(List<QueryColumn> query) {
+      return query.stream()
+          .filter(this::dependsOnCounts)
+          .map(sum -> query.get(sum.getSumCounts().getRowCountIndex()).getName());
+    }
+
+    private static Optional<QueryColumn> findColumn(List<QueryColumn> query, String name) {
+      return query.stream().filter(column -> column.getName().equalsIgnoreCase(name)).findFirst();
+    }
+
     /** A sum in a NOT NULL column is never null, so its counts have no effect. */
+    private boolean dependsOnCounts(QueryColumn sum) {
+      return sum.hasSumCounts()
+          && !findTableColumn(sum.getName()).map(TableColumn::isNotNull).orElse(true);
+    }
+
     private Optional<QueryColumn> findFormerSum(QueryColumn sum) {
-      if (!sum.hasSumCounts()
-          || findTableColumn(sum.getName()).map(TableColumn::isNotNull).orElse(true)) {
+      if (!dependsOnCounts(sum)) {
         return Optional.empty();
       }
       List<QueryColumn> sums = formerColumns.stream().filter(QueryColumn::hasSumCounts).toList();
@@ -144,18 +242,15 @@ public final class SumCountCheck {
       if (formerName.equalsIgnoreCase(name)) {
         return Optional.empty();
       }
-      Optional<QueryColumn> reused =
-          columns.stream()
-              .filter(other -> other.getName().equalsIgnoreCase(formerName))
-              .findFirst();
-      // A sum uses the first of equal counts.
-      if (reused.isPresent() && reused.get().toBuilder().setName(name).build().equals(count)) {
+      Optional<QueryColumn> reused = findColumn(columns, formerName);
+      // The table does not show whether the user has renamed its columns to match.
+      if (reused.isPresent()) {
         return Optional.of(
-            "The two counts are equal, so exchange their columns: set the sink option column_names: {%s: %s, %s: %s}, keep its other entries, and run epochlog sink update"
+            "Keep the count in its column, or move it back there, and exchange the two names: set the sink option column_names: {%s: %s, %s: %s}, keep its other entries, and run epochlog sink update"
                 .formatted(getQueryName(reused.get()), name, getQueryName(count), formerName));
       }
       boolean hasColumn = findTableColumn(name).isPresent();
-      Optional<TableColumn> abandoned = findTableColumn(formerName).filter(_ -> reused.isEmpty());
+      Optional<TableColumn> abandoned = findTableColumn(formerName);
       if (abandoned.isEmpty()) {
         return hasColumn
             ? Optional.empty()

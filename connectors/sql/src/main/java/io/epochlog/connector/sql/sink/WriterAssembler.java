@@ -92,7 +92,8 @@ record WriterAssembler(
             new TableCatalog(session, connection, options),
             tables,
             claim.logId(),
-            requireNonNull(ownership));
+            requireNonNull(ownership),
+            rules == null ? null : rules.get());
     KeyDigests digests = new KeyDigests(options.schema());
     if (rules == null) {
       return new SharedKeyWriter(writer, positions.getTable(), digests);
