@@ -5,6 +5,20 @@ evaluation_interval: 15s
 tests:
   - interval: 15s
     input_series:
+      - series: 'epochlog_sink_host_unreachable{job="epochlog",instance="c0",job_name="events",sink="warehouse"}'
+        values: 0x20 1x40
+    alert_rule_test:
+      - {alertname: EpochlogSinkHostUnreachable, eval_time: 9m}
+      - alertname: EpochlogSinkHostUnreachable
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: epochlog, job_name: events, sink: warehouse, severity: ticket}
+            exp_annotations:
+              summary: The log keeps all rows of job events, because a host of sink warehouse does not answer.
+              runbook: docs/runbook.md#warehouse-failover
+
+  - interval: 15s
+    input_series:
       - series: 'epochlog_job_dead_letters_total{job="epochlog",instance="c0",job_name="events"}'
         values: 0x20 100+100x60
       - series: 'epochlog_job_saved_rows_total{job="epochlog",instance="c0",job_name="events"}'

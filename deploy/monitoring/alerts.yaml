@@ -103,6 +103,14 @@ groups:
           summary: "Invalid input has stopped a split of job {{ $labels.job_name }}."
           runbook: docs/runbook.md#rejected-row
 
+      - alert: EpochlogSinkHostUnreachable
+        expr: max by (job, job_name, sink) (epochlog_sink_host_unreachable) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The log keeps all rows of job {{ $labels.job_name }}, because a host of sink {{ $labels.sink }} does not answer."
+          runbook: docs/runbook.md#warehouse-failover
+
       - alert: EpochlogDeadLetters
         expr: |
           sum by (job, job_name) (increase(epochlog_job_dead_letters_total[10m])) > 0

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
+import io.epochlog.rpc.proto.SinkStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,24 @@ class StoppedSinkStatusTest {
 
     coordinator.startDelivery();
     assertStates("finished", "finished", /* isUnverified= */ false);
+  }
+
+  @Test
+  void predictsNoCatchUpOfAStoppedSink() {
+    for (int index = 0; index < 30; index++) {
+      coordinator.commitBlob(100);
+    }
+    coordinator.startDelivery();
+    coordinator.runFor(Duration.ofMillis(500));
+    coordinator.stopSinkTasks("the table is missing");
+    coordinator.commitBlob(100);
+    coordinator.runFor(Duration.ofMillis(2100));
+
+    SinkStatus sink = coordinator.getJob().getSinks(0);
+    assertThat(sink.getState()).isEqualTo("stopped");
+    assertThat(sink.getCommittedRowsPerSecond()).isGreaterThan(1);
+    assertThat(sink.getLagMs()).isGreaterThan(2000);
+    assertThat(sink.hasCatchUpEstimateSeconds()).isFalse();
   }
 
   private void assertStates(String jobState, String sinkState, boolean isUnverified) {

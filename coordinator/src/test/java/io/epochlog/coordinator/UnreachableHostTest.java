@@ -41,6 +41,23 @@ class UnreachableHostTest {
   }
 
   @Test
+  void reportsTheTimeUntilTheKeptRowsThrottleTheJob() {
+    commitBlobEachSecond();
+    assertThat(coordinator.getJob().getSecondsToCap()).isPositive();
+
+    coordinator.setHostUnreachable(false);
+    commitBlobEachSecond();
+    assertThat(coordinator.getJob().hasSecondsToCap()).isFalse();
+  }
+
+  private void commitBlobEachSecond() {
+    for (int second = 0; second < 30; second++) {
+      coordinator.commitBlob(BLOB_BYTES);
+      coordinator.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void reportsTheHostUntilNewSinkTasksHaveCheckedTheStore() {
     coordinator.runFor(Duration.ofSeconds(2));
     coordinator.stopDelivery();

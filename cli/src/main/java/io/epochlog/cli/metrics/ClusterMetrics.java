@@ -225,6 +225,11 @@ final class ClusterMetrics {
         labels,
         sink.getDeadLetters().getCount());
     metrics.addGauge(
+        "sink_host_unreachable",
+        "1 if the log keeps the sink's committed rows, because a host of its store does not answer.",
+        labels,
+        sink.getHostUnreachable() ? 1 : 0);
+    metrics.addGauge(
         "sink_truncated_epoch",
         "The last epoch that the sink has committed in every vnode.",
         labels,

@@ -36,6 +36,13 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
    */
   default void setClaimListener(Consumer<String> listener) {}
 
+  /**
+   * Called before {@link #claimVnodes}. During a slow call, the connection may pass {@code
+   * listener} its cause, such as "server a waits for a standby", on any thread. The error of a
+   * timeout names the last one. It restarts no timeout, and must hold no secret.
+   */
+  default void setWaitListener(Consumer<String> listener) {}
+
   /** Called before {@link #claimVnodes}, for a sink that stores rejected rows as dead letters. */
   default void setDeadLetterListener(DeadLetterListener listener) {}
 

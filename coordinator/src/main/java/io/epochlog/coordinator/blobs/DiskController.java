@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -225,23 +226,7 @@ public final class DiskController {
       status.addWarnings(
           "the capacity has fallen to that of the smallest failure domain, so the job may be throttled for up to 10 minutes before its retention is shortened; add that domain's other blob nodes, or remove all of them");
     }
-    long returnableBytes =
-        entries.values().stream()
-            .filter(other -> !other.equals(entry))
-            .mapToLong(
-                other ->
-                    Math.max(
-                        0,
-                        Math.min(other.getBytesAboveShare(), other.usage().getReleasableBytes())))
-            .sum();
-    long limitBytes =
-        Math.max(
-            allocation.limitBytes(),
-            Math.min(allocation.shareBytes(), allocation.limitBytes() + returnableBytes));
-    long unusedBytes = limitBytes - allocation.commitReserveBytes() - entry.usage().usedBytes();
-    long effectiveBytes =
-        entry.usage().undeliveredBytes()
-            + Math.max(0, unusedBytes + entry.usage().getReleasableBytes());
+    long effectiveBytes = entry.usage().undeliveredBytes() + computeRoomBytes(entry);
     if (effectiveBytes >= capBytes) {
       return;
     }
@@ -257,6 +242,33 @@ public final class DiskController {
                     holder.getName(),
                     formatByteSize(holder.usage().usedBytes()),
                     formatByteSize(holder.allocation().shareBytes())));
+  }
+
+  /** Returns what the job can still write if no row is released, whatever its backlog cap. */
+  public OptionalLong findRoomBytes(LogState log) {
+    Entry entry = entries.get(log);
+    return entry == null || !nodes.isSpaceKnown()
+        ? OptionalLong.empty()
+        : OptionalLong.of(computeRoomBytes(entry));
+  }
+
+  private long computeRoomBytes(Entry entry) {
+    Allocation allocation = entry.allocation();
+    long returnableBytes =
+        entries.values().stream()
+            .filter(other -> !other.equals(entry))
+            .mapToLong(
+                other ->
+                    Math.max(
+                        0,
+                        Math.min(other.getBytesAboveShare(), other.usage().getReleasableBytes())))
+            .sum();
+    long limitBytes =
+        Math.max(
+            allocation.limitBytes(),
+            Math.min(allocation.shareBytes(), allocation.limitBytes() + returnableBytes));
+    long unusedBytes = limitBytes - allocation.commitReserveBytes() - entry.usage().usedBytes();
+    return Math.max(0, unusedBytes + entry.usage().getReleasableBytes());
   }
 
   /** Adds the capacity to {@code status}, and a warning if it does not cover the caps. */

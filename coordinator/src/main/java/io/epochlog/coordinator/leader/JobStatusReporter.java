@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedCollection;
 
 /** Describes a job for the status. */
@@ -82,14 +83,12 @@ final class JobStatusReporter {
       status.setLastCheckpoint(job.getWriters().addCompletion(history.getLast()));
     }
     blobs.getDisks().describeJob(log, status);
-    double growth = job.getBacklogGrowthPerSecond();
-    if (growth > 0 && !log.hasInputEnded()) {
-      long roomBytes = status.getEffectiveCapBytes() - log.getBacklogBytes();
-      status.setSecondsToCap(Math.max(0, Math.round(roomBytes / growth)));
-    }
     addWarnings(status);
     job.getSplits().describeSplits(status);
     log.getSinks().forEach(sink -> status.addSinks(describeSink(sink, blobs, detailed)));
+    if (!log.hasInputEnded()) {
+      addTimeToCap(status, blobs);
+    }
     addDeadLetterWarning(status, "the source", status.getDeadLetters());
     for (SinkStatus sink : status.getSinksList()) {
       addDeadLetterWarning(status, "sink " + sink.getName(), sink.getDeadLetters());
@@ -109,6 +108,25 @@ final class JobStatusReporter {
       owners.add(owner.build());
     }
     return owners;
+  }
+
+  /** While a sink has an unreachable host, the effective cap falls by every saved byte. */
+  private void addTimeToCap(JobStatus.Builder status, BlobService blobs) {
+    double seconds = Double.POSITIVE_INFINITY;
+    double growth = job.getBacklogGrowthPerSecond();
+    if (growth > 0) {
+      seconds = (status.getEffectiveCapBytes() - log.getBacklogBytes()) / growth;
+    }
+    if (job.getSavedBytesPerSecond() > 0
+        && status.getSinksList().stream().anyMatch(SinkStatus::getHostUnreachable)) {
+      OptionalLong roomBytes = blobs.getDisks().findRoomBytes(log);
+      if (roomBytes.isPresent()) {
+        seconds = Math.min(seconds, roomBytes.getAsLong() / job.getSavedBytesPerSecond());
+      }
+    }
+    if (Double.isFinite(seconds)) {
+      status.setSecondsToCap(Math.max(0, Math.round(seconds)));
+    }
   }
 
   private boolean isFinished() {
@@ -194,6 +212,7 @@ final class JobStatusReporter {
     describeKeyOrderCheck(sink.getSpec(), status);
     double netRowsPerSecond = status.getCommittedRowsPerSecond() - job.getSavedRowsPerSecond();
     if (status.getBacklogRows() > 0
+        && status.getState().equals("running")
         && netRowsPerSecond > 0
         && status.getLagMs() > 2 * log.getSpec().getCheckpointIntervalMs()) {
       status.setCatchUpEstimateSeconds(Math.round(status.getBacklogRows() / netRowsPerSecond));

@@ -57,8 +57,8 @@ final class SinkCaller {
   private volatile long callStartNanos;
   private volatile long batchBytes;
 
-  /** The step that the running claim has last reported, or an empty string. */
-  private volatile String claimStep = "";
+  /** The step or the wait that the running call has last reported, or an empty string. */
+  private volatile String callDetail = "";
 
   private final AtomicLong sinkNanos = new AtomicLong();
   private final AtomicLong slowestCallNanos = new AtomicLong();
@@ -390,13 +390,14 @@ final class SinkCaller {
       table.setProgressListener(this::restartTimeout);
     }
     created.setClaimListener(this::startClaimStep);
+    created.setWaitListener(cause -> callDetail = cause);
     created.setDeadLetterListener(sink.getDeadLetters());
     return sink.claimVnodes(created);
   }
 
   /** The timeout of a claim measures inactivity. Called on any thread. */
   private void startClaimStep(String step) {
-    claimStep = step;
+    callDetail = step;
     callStartNanos = sinkTask.getLoop().getNanoTime();
   }
 
@@ -421,7 +422,7 @@ final class SinkCaller {
 
   private <T> CompletableFuture<T> runTask(String name, long taskTimeoutNanos, Callable<T> task) {
     callName = name;
-    claimStep = "";
+    callDetail = "";
     abortNanos = sinkTask.getLoop().getNanoTime();
     timeoutNanos = taskTimeoutNanos;
     errorDelayNanos = timeouts.getErrorDelayNanos();
@@ -460,7 +461,7 @@ final class SinkCaller {
             .formatted(
                 callName,
                 Duration.ofNanos(getCallNanos()).toSeconds(),
-                claimStep.isEmpty() ? "" : ", while " + claimStep));
+                callDetail.isEmpty() ? "" : ", while " + callDetail));
   }
 
   private long getCallNanos() {

@@ -78,6 +78,7 @@ final class ScriptedSink implements Sink {
   boolean canReadProgress = true;
   boolean isFailoverSuspected;
   boolean hasUnreachableHost;
+  Consumer<String> waitListener = _ -> {};
   boolean canReadSequenceSum;
 
   /** Whether a commit without rows may move the progress. */
@@ -194,6 +195,11 @@ final class ScriptedSink implements Sink {
     public void setMemoryLimit(long newLimitBytes) {
       totalLimitBytes += newLimitBytes - limitBytes;
       limitBytes = newLimitBytes;
+    }
+
+    @Override
+    public void setWaitListener(Consumer<String> listener) {
+      waitListener = listener;
     }
 
     @Override

@@ -34,6 +34,9 @@ class SinkFailureTest extends SinkTaskFixture {
     log.commitEpochs(3, 5);
     runForSeconds(3);
     assertReported(SinkTaskState.SINK_TASK_RETRYING, "has not answered a write");
+    sink.waitListener.accept("the server waits");
+    runForSeconds(2);
+    assertReported(SinkTaskState.SINK_TASK_RETRYING, " s, while the server waits");
     runForSeconds(120);
     assertReported(SinkTaskState.SINK_TASK_RETRYING, "has not answered a claim");
     sink.hanging = false;

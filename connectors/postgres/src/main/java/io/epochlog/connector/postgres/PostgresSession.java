@@ -2,7 +2,6 @@ package io.epochlog.connector.postgres;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Throwables;
 import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.SinkClaim;
@@ -43,7 +42,6 @@ import io.epochlog.connector.postgres.write.RowErrors;
 import io.epochlog.connector.postgres.write.UpsertWriter;
 import io.epochlog.connector.sql.BoundStatement;
 import io.epochlog.connector.sql.ColumnMapping;
-import io.epochlog.connector.sql.RejectedRowException;
 import io.epochlog.connector.sql.SinkTables;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
@@ -63,7 +61,6 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.ColumnType;
-import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -74,7 +71,6 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.jdbc.AutoSave;
@@ -82,18 +78,11 @@ import org.postgresql.jdbc.AutoSave;
 /** A connection to one PostgreSQL shard. */
 final class PostgresSession implements SqlSession {
 
-  private static final String DEADLOCK_STATE = "40P01";
-
-  /** A prepared statement is missing or exists already, as in another client's session. */
-  private static final Set<String> STATEMENT_NAME_STATES = Set.of("26000", "42P05");
-
-  /** Missing objects and privileges, and unsupported features. */
-  private static final Pattern TABLE_ERROR_STATES = Pattern.compile("(42|3F|0A|54)...|55000");
-
   private final PostgresOptions options;
   private final SinkClaim claim;
   private final ObservedHazards hazards;
   private final SocketGuard socketGuard;
+  private final ErrorTranslator errors;
   private final ShardHosts hosts;
   private final String url;
   private StoreIdentity recordedStore = StoreIdentity.UNKNOWN;
@@ -105,6 +94,7 @@ final class PostgresSession implements SqlSession {
   private @Nullable StoreIdentifier identifier;
   private int backendPid;
   private boolean isPooled;
+  private Consumer<String> waitListener = _ -> {};
   private boolean isRewindRequested;
   private @Nullable Connection connection;
   private @Nullable TransactionPrologue prologue;
@@ -118,12 +108,6 @@ final class PostgresSession implements SqlSession {
   private boolean hasCrossKeyConstraint;
   private boolean hasWrittenRows;
 
-  /** Whether lock_timeout ends a deadlock before the server looks for one. */
-  private boolean timeoutHidesDeadlocks;
-
-  /** Whether the server has been sent rows in this transaction, which its errors may then quote. */
-  private boolean mayQuoteRows;
-
   PostgresSession(
       PostgresOptions options, SinkClaim claim, ObservedHazards hazards, ShardHosts hosts) {
     this.hosts = hosts;
@@ -131,6 +115,7 @@ final class PostgresSession implements SqlSession {
     this.claim = claim;
     this.hazards = hazards;
     socketGuard = new SocketGuard(options.timeout());
+    errors = new ErrorTranslator(options, hazards, socketGuard);
     url = options.urls().get(claim.shardIndex());
   }
 
@@ -150,7 +135,8 @@ final class PostgresSession implements SqlSession {
             new SessionName(claim).toString(),
             socketGuard,
             hazards.doublingCount(),
-            this::hasOtherPrimary);
+            this::hasOtherPrimary,
+            waitListener);
     Consumer<TrackedSocket> listener =
         socket -> {
           socketGuard.setSocket(socket);
@@ -359,6 +345,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public void setWaitListener(Consumer<String> listener) {
+    waitListener = listener;
+  }
+
+  @Override
   public void setRewindRequested() {
     isRewindRequested = true;
   }
@@ -451,7 +442,7 @@ final class PostgresSession implements SqlSession {
   public TransactionStart prepareTransaction(TableName table, BoundStatement progressUpdate)
       throws SQLException {
     hasWrittenRows = true;
-    mayQuoteRows = false;
+    errors.setMayQuoteRows(false);
     TransactionStart start =
         requireNonNull(prologue)
             .executeStatements(
@@ -459,7 +450,7 @@ final class PostgresSession implements SqlSession {
                 options.sql().spansVnodes()
                     ? TransactionLock.buildTableLockCall(table)
                     : hazards.transactionLock().buildLockCalls(claim.sinkId()));
-    mayQuoteRows = true;
+    errors.setMayQuoteRows(true);
     return start;
   }
 
@@ -523,10 +514,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public boolean isNetworkTimeout(SQLException error) {
-    return socketGuard
-        .getCloseReason()
-        .map(socketGuard.describeTimeout()::equals)
-        .orElseGet(() -> Throwables.getRootCause(error) instanceof SocketTimeoutException);
+    return errors.isNetworkTimeout(error);
   }
 
   @Override
@@ -536,26 +524,7 @@ final class PostgresSession implements SqlSession {
 
   @Override
   public SinkException translateError(SQLException error) {
-    String state = String.valueOf(error.getSQLState());
-    if (state.equals(DEADLOCK_STATE)
-        || (state.equals(ServerErrors.LOCK_TIMEOUT_STATE)
-            && mayQuoteRows
-            && timeoutHidesDeadlocks)) {
-      hazards.transactionLock().recordDeadlock();
-    } else if (state.equals(ServerErrors.LOCK_TIMEOUT_STATE) && mayQuoteRows) {
-      hazards.transactionLock().recordRowLockTimeout();
-    }
-    if (mayQuoteRows && isNetworkTimeout(error)) {
-      hazards.hasTimedOut().set(true);
-    }
-    if (socketGuard.hadUnreadInput()) {
-      hazards.hasReceivedMessages().set(true);
-    }
-    boolean permanent = isRowError(error) || TABLE_ERROR_STATES.matcher(state).matches();
-    return new SinkException(
-        permanent ? SinkException.Kind.REJECTED : SinkException.Kind.RETRYABLE,
-        socketGuard.getCloseReason().orElseGet(() -> describeError(error)),
-        mayQuoteRows ? null : error);
+    return errors.translateError(error, isPooled, /* isConnected= */ connection != null);
   }
 
   @Override
@@ -566,35 +535,15 @@ final class PostgresSession implements SqlSession {
   private void configureSession(Connection opened) throws SQLException {
     SessionName name = new SessionName(claim);
     long lockTimeoutMillis = options.lockTimeout().toMillis();
-    timeoutHidesDeadlocks =
+    errors.setTimeoutHidesDeadlocks(
         Statements.queryRows(
                 opened,
                 SessionDefaults.CONFIGURE_SESSION_SQL,
                 row -> row.getDouble(1) >= lockTimeoutMillis,
                 name.toString(),
                 Long.toString(lockTimeoutMillis))
-            .getFirst();
+            .getFirst());
     name.evictPredecessors(requireNonNull(server), isPooled, getLocation());
     PostgresConnections.enableConnectionCheck(opened, Duration.ofSeconds(1));
-  }
-
-  private String describeError(SQLException error) {
-    if (error instanceof RejectedRowException) {
-      return String.valueOf(error.getMessage());
-    }
-    if (isPooled && STATEMENT_NAME_STATES.contains(String.valueOf(error.getSQLState()))) {
-      return PoolerCheck.REFUSAL;
-    }
-    if (ServerErrors.LOCK_TIMEOUT_STATE.equals(error.getSQLState())) {
-      return "another session held a lock on the sink's tables for longer than lock_timeout ("
-          + options.lockTimeout().toMillis()
-          + " ms); pg_locks shows which";
-    }
-    boolean hasTimedOut =
-        Throwables.getCausalChain(error).stream()
-            .anyMatch(SocketTimeoutException.class::isInstance);
-    return hasTimedOut && connection != null
-        ? socketGuard.describeTimeout()
-        : ServerErrors.describeError(error, mayQuoteRows);
   }
 }

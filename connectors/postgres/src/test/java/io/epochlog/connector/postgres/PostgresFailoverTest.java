@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -139,6 +140,22 @@ final class PostgresFailoverTest extends PostgresFixture {
     primary.stop();
     standby.promoteStandby();
     assertThat(openDriver(options, 1).getConnection().hasUnreachableHost()).isFalse();
+  }
+
+  @Test
+  void reportsACommitThatWaitsForASynchronousStandby() throws Exception {
+    primary.executeSql("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    primary.stop();
+    primary.start();
+    SinkDriver blocked = createDriver(createOptions(primary.getPort()), 1);
+    AtomicReference<String> cause = new AtomicReference<>("");
+    blocked.getConnection().setWaitListener(cause::set);
+    FutureTask<List<VnodeProgress>> claim = new FutureTask<>(blocked::claimVnodes);
+    Thread.startVirtualThread(claim);
+
+    waitUntil(() -> cause.get().contains(primary.getPort() + " waits for a synchronous standby"));
+    blocked.getConnection().abort();
+    assertThatThrownBy(claim::get).hasMessageContaining("aborted");
   }
 
   @Test

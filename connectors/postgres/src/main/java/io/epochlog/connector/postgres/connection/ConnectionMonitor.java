@@ -1,5 +1,7 @@
 package io.epochlog.connector.postgres.connection;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -12,9 +14,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +36,7 @@ public final class ConnectionMonitor {
   private static final int MAX_DOUBLING_COUNT = 10;
   private static final String BUSY_BACKENDS_SQL =
       """
-      SELECT application_name FROM pg_stat_activity
+      SELECT application_name, coalesce(wait_event, '') FROM pg_stat_activity
       WHERE application_name LIKE 'epochlog/%' AND wait_event_type IS DISTINCT FROM 'Client'
       """;
 
@@ -49,12 +53,14 @@ public final class ConnectionMonitor {
    *     broken, so each doubles the threshold.
    * @param isReplaced whether another host has taken over from the connection's; it may block
    *     briefly
+   * @param waitListener is told what the server waits for while the connection is blocked
    */
   public record Client(
       String applicationName,
       SocketGuard guard,
       AtomicInteger doublingCount,
-      BooleanSupplier isReplaced) {}
+      BooleanSupplier isReplaced,
+      Consumer<String> waitListener) {}
 
   private static final class Entry {
     private final TrackedSocket socket;
@@ -107,7 +113,7 @@ public final class ConnectionMonitor {
         .call(
             () -> {
               try (Connection probe = PostgresConnections.openConnection(url, properties)) {
-                return listBusyNames(probe).contains(client.applicationName);
+                return readWaitEvents(probe).containsKey(client.applicationName);
               } catch (SQLException e) {
                 LOG.debug("the probe failed, so the timeout applies", e);
                 return false;
@@ -115,8 +121,23 @@ public final class ConnectionMonitor {
             });
   }
 
-  private static List<String> listBusyNames(Connection probe) throws SQLException {
-    return PostgresConnections.queryAsLogin(probe, BUSY_BACKENDS_SQL, row -> row.getString(1));
+  /** Returns by application name the wait event of each busy backend, or an empty string. */
+  private static Map<String, String> readWaitEvents(Connection probe) throws SQLException {
+    return PostgresConnections.queryAsLogin(
+            probe, BUSY_BACKENDS_SQL, row -> Map.entry(row.getString(1), row.getString(2)))
+        .stream()
+        .collect(toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first));
+  }
+
+  private String describeWait(String waitEvent) {
+    String host = ShardHosts.getHostName(url);
+    return switch (waitEvent) {
+      case "" -> "server " + host + " is executing it";
+      case "SyncRep" ->
+          "server %s waits for a synchronous standby; compare synchronous_standby_names with pg_stat_replication"
+              .formatted(host);
+      default -> "server %s reports the wait event %s".formatted(host, waitEvent);
+    };
   }
 
   private void runChecks(Properties credentials) {
@@ -139,7 +160,7 @@ public final class ConnectionMonitor {
     for (List<BlockedOperation> blocked = listBlockedOperations();
         !blocked.isEmpty();
         blocked = listBlockedOperations()) {
-      closeBrokenSockets(blocked, listBusyNames(probe));
+      closeBrokenSockets(blocked, readWaitEvents(probe));
       Uninterruptibles.sleepUninterruptibly(CHECK_INTERVAL);
     }
   }
@@ -156,11 +177,13 @@ public final class ConnectionMonitor {
 
   /** Two consecutive probes must agree, because a reply may be in flight during the first. */
   private synchronized void closeBrokenSockets(
-      List<BlockedOperation> blocked, List<String> busyNames) {
+      List<BlockedOperation> blocked, Map<String, String> waitEvents) {
     for (BlockedOperation operation : blocked) {
       Entry entry = operation.entry();
       Long startNanos = operation.startNanos();
-      if (busyNames.contains(entry.client.applicationName)) {
+      String waitEvent = waitEvents.get(entry.client.applicationName);
+      if (waitEvent != null) {
+        entry.client.waitListener.accept(describeWait(waitEvent));
         entry.suspectStartNanos = null;
       } else if (!startNanos.equals(entry.suspectStartNanos)) {
         entry.suspectStartNanos = startNanos;

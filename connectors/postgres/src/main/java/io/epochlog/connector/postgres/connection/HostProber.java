@@ -141,7 +141,7 @@ final class HostProber {
       if (!answer.isReachable() && (lastAnswer == null || lastAnswer.isReachable())) {
         LOG.warn(
             "cannot tell whether {} is a primary: {}",
-            url.replaceFirst("\\?.*", ""),
+            ShardHosts.getHostName(url),
             requireNonNull(answer.failure).getMessage());
       }
       lastAnswerNanos = System.nanoTime();

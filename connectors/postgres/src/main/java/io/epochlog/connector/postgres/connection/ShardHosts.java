@@ -259,7 +259,7 @@ public final class ShardHosts {
         CONFLICT_STATE);
   }
 
-  private static String getHostName(String hostUrl) {
+  static String getHostName(String hostUrl) {
     return HOST_LIST_PATTERN.matcher(hostUrl).replaceFirst("$2");
   }
 }

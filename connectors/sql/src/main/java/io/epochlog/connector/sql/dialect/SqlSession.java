@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +163,9 @@ public interface SqlSession {
   default boolean isFailoverSuspected() {
     return false;
   }
+
+  /** Implements {@link SinkConnection#setWaitListener}. */
+  default void setWaitListener(Consumer<String> listener) {}
 
   /** Does periodic maintenance. Called between transactions, also while the sink gets no rows. */
   default void maintainTables() throws SQLException {}

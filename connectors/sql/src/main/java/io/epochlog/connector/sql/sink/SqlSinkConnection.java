@@ -195,6 +195,11 @@ public final class SqlSinkConnection implements SinkConnection {
   }
 
   @Override
+  public void setWaitListener(Consumer<String> listener) {
+    session.setWaitListener(listener);
+  }
+
+  @Override
   public void setRewindRequested() {
     session.setRewindRequested();
   }
