@@ -211,7 +211,7 @@ final class RunCache {
       return;
     }
     storedBytes -= run.length();
-    CompletableFuture<?> unused =
+    CompletableFuture<?> _ =
         context
             .submitTask(writeExecutor, () -> files.deleteBlob(new BlobId(runId)))
             .whenComplete(
