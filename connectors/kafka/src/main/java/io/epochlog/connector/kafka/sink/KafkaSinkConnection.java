@@ -94,6 +94,7 @@ final class KafkaSinkConnection implements SinkConnection {
         transactionTimeout.startProducer(
             clients,
             transactionalId,
+            target.partitions().size(),
             claim
                 .ownershipContext()
                 .filter(context -> context.sink().getRowsPerSecond() > 0)

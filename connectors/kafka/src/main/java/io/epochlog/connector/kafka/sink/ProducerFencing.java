@@ -10,12 +10,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InvalidTxnTimeoutException;
 
 /**
  * Ends the transactions of producers, and checks that both topics have their markers. Kafka omits
@@ -31,14 +33,20 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
       List<ClaimRecord> claims, ProgressRecords records, Uuid targetId)
       throws IOException, ExecutionException, InterruptedException, SinkException {
     List<String> transactionalIds = claims.stream().map(ClaimRecord::transactionalId).toList();
-    // One call for several ids would back off exponentially between them, even after a success.
-    List<KafkaFuture<Void>> results =
-        transactionalIds.stream()
-            .map(id -> topics.admin().fenceProducers(List.of(id)).all())
-            .toList();
-    for (KafkaFuture<Void> result : results) {
-      clients.reportStep("fencing its earlier transactional ids");
-      result.get();
+    try {
+      fenceIds(transactionalIds, new FenceProducersOptions());
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof InvalidTxnTimeoutException)) {
+        throw e;
+      }
+      // Kafka sends the call's timeout as the transaction timeout (KAFKA-16047).
+      fenceIds(
+          transactionalIds,
+          new FenceProducersOptions()
+              .timeoutMs(
+                  clients
+                      .findConfiguredTransactionTimeoutMillis()
+                      .orElse(TransactionTimeout.DEFAULT_MILLIS)));
     }
     clients.reportStep("checking the markers of its earlier transactions");
     Map<Long, String> idsByProducerId = readLastProducers(claims, records, targetId);
@@ -66,6 +74,19 @@ record ProducerFencing(SinkTopics topics, SinkClients clients) {
                 .formatted(open.columnKeySet()));
       }
       Thread.sleep(delayMillis);
+    }
+  }
+
+  private void fenceIds(List<String> transactionalIds, FenceProducersOptions options)
+      throws ExecutionException, InterruptedException {
+    // One call for several ids would back off exponentially between them, even after a success.
+    List<KafkaFuture<Void>> results =
+        transactionalIds.stream()
+            .map(id -> topics.admin().fenceProducers(List.of(id), options).all())
+            .toList();
+    for (KafkaFuture<Void> result : results) {
+      clients.reportStep("fencing its earlier transactional ids");
+      result.get();
     }
   }
 

@@ -28,18 +28,22 @@ import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /** Owns the Kafka clients of one connection, and classifies their failures. Thread-safe. */
 final class SinkClients implements AutoCloseable {
   static final int BUFFER_BYTES = 4 << 20;
+  private static final int MAX_BATCH_BYTES = 64 << 10;
 
   private final KafkaSinkOptions options;
   private final List<Runnable> abortActions = new CopyOnWriteArrayList<>();
   private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
   private volatile boolean isAborted;
+  private volatile @Nullable KafkaProducer<byte[], byte[]> lastProducer;
   private volatile Consumer<String> stepListener = _ -> {};
 
   /** Uses the clients, and returns a result. */
@@ -81,8 +85,8 @@ final class SinkClients implements AutoCloseable {
     return admin;
   }
 
-  KafkaProducer<byte[], byte[]> createProducer(String transactionalId, int transactionTimeoutMillis)
-      throws IOException {
+  KafkaProducer<byte[], byte[]> createProducer(
+      String transactionalId, int transactionTimeoutMillis, int partitionCount) throws IOException {
     Map<String, Object> properties = loadProperties();
     properties.put("transactional.id", transactionalId);
     properties.put(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, transactionTimeoutMillis);
@@ -91,11 +95,23 @@ final class SinkClients implements AutoCloseable {
     properties.putIfAbsent("max.block.ms", options.timeout().toMillis());
     properties.putIfAbsent("buffer.memory", BUFFER_BYTES);
     properties.putIfAbsent("max.request.size", BUFFER_BYTES);
-    properties.putIfAbsent("batch.size", 64 << 10);
+    // Each partition's open batch takes its whole size, and a full buffer sends every batch at
+    // once.
+    long bufferBytes =
+        (Long)
+            ConfigDef.parseType(
+                "buffer.memory",
+                String.valueOf(properties.get("buffer.memory")),
+                ConfigDef.Type.LONG);
+    properties.putIfAbsent(
+        "batch.size", (int) Math.min(MAX_BATCH_BYTES, bufferBytes / (2L * partitionCount)));
+    // A commit flushes the batches, and no consumer sees their records before it.
+    properties.putIfAbsent("linger.ms", 100);
     properties.putIfAbsent("compression.type", "lz4");
     KafkaProducer<byte[], byte[]> producer =
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     // Within its timeout, close aborts an open transaction, for which consumers would wait.
+    lastProducer = producer;
     registerClient(
         () -> producer.close(Duration.ZERO), () -> producer.close(Duration.ofSeconds(1)));
     return producer;
@@ -130,6 +146,19 @@ final class SinkClients implements AutoCloseable {
     } catch (IOException | ExecutionException | KafkaException | IllegalStateException e) {
       throw convertFailure(e);
     }
+  }
+
+  /** Describes the delay that a quota has imposed on the producer within about the last minute. */
+  Optional<String> findQuotaDelay() {
+    return Optional.ofNullable(lastProducer).stream()
+        .flatMap(producer -> producer.metrics().values().stream())
+        .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+        .map(metric -> (Double) metric.metricValue())
+        .filter(delayMillis -> delayMillis > 0)
+        .findFirst()
+        .map(
+            "a Kafka quota has delayed its requests by up to %.0f ms; raise the producer_byte_rate or request_percentage of its user or client.id, or set the sink's rows_per_second below that quota"
+                ::formatted);
   }
 
   /** Makes a blocked call fail. */
@@ -175,13 +204,14 @@ final class SinkClients implements AutoCloseable {
               SinkException.Kind.REJECTED;
           default -> SinkException.Kind.RETRYABLE;
         };
+    String cause = KafkaErrors.describeCause(options.timeout(), failure);
+    if (Throwables.getRootCause(failure) instanceof TimeoutException) {
+      cause = findQuotaDelay().orElse(cause);
+    }
     return new SinkException(
         kind,
         "cannot write topic %s at %s: %s"
-            .formatted(
-                options.topic(),
-                options.client().servers(),
-                KafkaErrors.describeCause(options.timeout(), failure)),
+            .formatted(options.topic(), options.client().servers(), cause),
         null);
   }
 }

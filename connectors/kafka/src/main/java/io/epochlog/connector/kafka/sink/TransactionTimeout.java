@@ -14,7 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 final class TransactionTimeout {
   /** Kafka's default for a producer. */
-  private static final int DEFAULT_MILLIS = 60_000;
+  static final int DEFAULT_MILLIS = 60_000;
 
   /** Kafka's default for the brokers' limit. */
   private static final int RATE_LIMITED_MILLIS = 900_000;
@@ -31,7 +31,8 @@ final class TransactionTimeout {
    * Initializes {@code transactionalId}. If {@code isRateLimited}, transactions are slow by design,
    * so the first one gets a long timeout unless the user has set one.
    */
-  TimedProducer startProducer(SinkClients clients, String transactionalId, boolean isRateLimited)
+  TimedProducer startProducer(
+      SinkClients clients, String transactionalId, int partitionCount, boolean isRateLimited)
       throws IOException {
     Optional<Integer> configured = clients.findConfiguredTransactionTimeoutMillis();
     int configuredMillis = configured.orElse(DEFAULT_MILLIS);
@@ -46,7 +47,7 @@ final class TransactionTimeout {
               + " with transaction.state.log.replication.factor replicas");
       int timeoutMillis = acceptedMillis + increaseMillis;
       KafkaProducer<byte[], byte[]> producer =
-          clients.createProducer(transactionalId, timeoutMillis);
+          clients.createProducer(transactionalId, timeoutMillis, partitionCount);
       try {
         producer.initTransactions();
         return new TimedProducer(producer, Duration.ofMillis(timeoutMillis));

@@ -55,14 +55,14 @@ record BrokerLogs(KafkaCluster cluster) {
   }
 
   void waitForBatchCount(KafkaTopic topic, int expectedCount) {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              try (RandomAccessFile segment = openSegment(topic)) {
-                return listBatchPositions(segment).size() == expectedCount;
-              }
-            });
+    await().atMost(Duration.ofMinutes(1)).until(() -> countBatches(topic) == expectedCount);
+  }
+
+  /** Returns the number of batches in partition 0, including its markers. */
+  int countBatches(KafkaTopic topic) throws IOException {
+    try (RandomAccessFile segment = openSegment(topic)) {
+      return listBatchPositions(segment).size();
+    }
   }
 
   /** Does what a power loss does to the unsynced tail of a partition. */

@@ -423,15 +423,15 @@ class KafkaSinkFaultTest {
         new SinkClients(
             KafkaSinkOptions.parseOptions(createTarget().options, SinkContract.SCHEMA))) {
       timeout.recordExpiry(Duration.ofSeconds(60));
-      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ false).timeout())
+      assertThat(timeout.startProducer(clients, "slow", 1, /* isRateLimited= */ false).timeout())
           .hasMillis(MAX_TRANSACTION_MILLIS);
       timeout.recordExpiry(Duration.ofMillis(MAX_TRANSACTION_MILLIS));
-      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ false).timeout())
+      assertThat(timeout.startProducer(clients, "slow", 1, /* isRateLimited= */ false).timeout())
           .hasMillis(MAX_TRANSACTION_MILLIS);
       timeout.recordCommit();
-      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ false).timeout())
+      assertThat(timeout.startProducer(clients, "slow", 1, /* isRateLimited= */ false).timeout())
           .hasSeconds(60);
-      assertThat(timeout.startProducer(clients, "slow", /* isRateLimited= */ true).timeout())
+      assertThat(timeout.startProducer(clients, "slow", 1, /* isRateLimited= */ true).timeout())
           .isBetween(Duration.ofSeconds(75), Duration.ofMillis(MAX_TRANSACTION_MILLIS));
     }
   }
