@@ -32,3 +32,15 @@ The transaction coordinator describes only a producer's last transaction, so a j
 **One marker at a time.** An independent model tester needed over 25 updates after a few outages of 8 producers, because the status has one error, and that named one transaction. The error now names all that its partition knows, and a worker logs each split that stops at its input. Test: `MarkerCheckTest.namesEveryKnownTransactionWithoutAMarker`; the log line has none.
 
 **A failed attempt for the older protocol.** `MarkerCheck` took a producer's batch under a later leader epoch as the start of another transaction. On constructed batches, it stopped the second history above, a valid transaction that spans a change of leader, with the question about its outcome. The first history has the same batches, so it was discarded.
+
+**The older protocol, in 0.6.0.** The two histories stay equal, but the failed attempt asked far more often than an omission is possible. Three facts narrow it:
+
+| Fact | Source | Effect |
+|---|---|---|
+| A time without a leader has a leader epoch of its own, which no batch carries. | The real broker of `OmittedMarkerTest` | A handover between replicas, as in a rolling restart, skips no epoch and passes. |
+| The fault came with Kafka 4.3.0. For a partition without a leader, `getPartitionLeaderEndpoint` returns `noNode` in 4.2.0, which the coordinator retries, and nothing in 4.3.0, which it takes for a deleted topic. | The bytecode of both releases | Brokers whose highest `metadata.version` is below that of 4.3 pass. |
+| A marker with its records' producer epoch, or a first batch with a sequence above 0, shows the older protocol. | KIP-890 | Producers of Kafka 4 pass. |
+
+`LeaderlessTransactions` stops before the remaining transactions. A commit marker without records after the outage passes, because a later transaction that commits would have some. The verdict is not saved in the offset, so the format is unchanged and `trust_transaction_markers` takes effect at once. On a real broker with `transaction.version` 1, Kafka's consumer returned the aborted record, and the source stopped before it: `OmittedMarkerTest.stopsBeforeTheAbortedRecordOfAnOlderProducer`.
+
+A false stop needs an affected broker, and an outage of the whole partition or two handovers within one transaction. One case remains: the omitted transaction is the producer's first in that partition, and a restart or a timeout aborts its successor. Its batches equal those of one aborted transaction of Kafka 4.

@@ -15,14 +15,19 @@ import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SinkDriver;
+import io.epochlog.testing.SourceDriver;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.UpdateFeaturesOptions;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -160,6 +165,52 @@ class OmittedMarkerTest {
           assertThat(topic.readRecords())
               .extracting(ConsumerRecord::value)
               .containsExactly("{\"id\":1}", "{\"id\":3}");
+        }
+      }
+    }
+  }
+
+  @Test
+  void stopsBeforeTheAbortedRecordOfAnOlderProducer(@TempDir Path directory) throws Exception {
+    try (KafkaCluster cluster = startCluster(directory);
+        KafkaTopic topic = new KafkaTopic(cluster, 1);
+        Admin admin = Admin.create(Map.of("bootstrap.servers", topic.getServers()))) {
+      admin
+          .updateFeatures(
+              Map.of(
+                  "transaction.version",
+                  new FeatureUpdate((short) 1, FeatureUpdate.UpgradeType.SAFE_DOWNGRADE)),
+              new UpdateFeaturesOptions())
+          .all()
+          .get();
+      SourceSetup setup = new SourceSetup(topic);
+      // This creates the internal topics, while broker 0 is the only one.
+      startProducer(topic, "unused").close();
+      try (var _ = cluster.addProxiedBroker();
+          KafkaProducer<String, String> producer = startProducer(topic, "older")) {
+        topic.movePartition(0, 1);
+        producer.beginTransaction();
+        producer.send(topic.createRecord(0, null, SourceJob.formatRow(1, 1))).get();
+        runWithoutLeader(cluster, topic, producer::abortTransaction);
+        producer.beginTransaction();
+        producer.send(topic.createRecord(0, null, SourceJob.formatRow(2, 2))).get();
+        producer.commitTransaction();
+        assertThat(topic.readRecords()).as("the records that Kafka has committed").hasSize(2);
+
+        Matcher id;
+        try (SourceJob job = new SourceJob(setup.resolveOptions(), InputRequirement.EVERY_RECORD)) {
+          SourceDriver driver = job.resumeJob();
+          id =
+              Pattern.compile("may have omitted.*add \"(.*?)\"")
+                  .matcher(driver.pollUntilError().message());
+          assertThat(id.find()).isTrue();
+          assertThat(driver.getRows().getRowCount()).isZero();
+        }
+        setup.setOption("aborted_transactions", id.group(1));
+        try (SourceJob job = new SourceJob(setup.resolveOptions(), InputRequirement.EVERY_RECORD)) {
+          SourceDriver driver = job.resumeJob();
+          driver.pollRows(1);
+          assertThat(driver.getRows().getColumn(0).getObject(0)).isEqualTo(2L);
         }
       }
     }

@@ -26,6 +26,7 @@ public final class ChunkQueue {
   private volatile long confirmedHighWatermark = -1;
   private volatile long endOffsetSum;
   private volatile long stableOffset = -1;
+  private volatile boolean mayOmitMarkers = true;
 
   /** Null if the markers are not checked. */
   private volatile @Nullable MarkerCheck markers;
@@ -64,8 +65,15 @@ public final class ChunkQueue {
       long offset = getFetchPosition().offset();
       MarkerCheck verified =
           isAtPosition ? earlier.verifyUnreadTransactions(fetched, offset) : earlier;
-      markers = verified.scanBatches(fetched, offset, outcomes);
+      markers =
+          verified.scanBatches(
+              fetched, offset, mayOmitMarkers ? outcomes : outcomes.withTrustedMarkers());
     }
+  }
+
+  /** Sets whether the version of the partition's broker can omit a marker. */
+  void setMayOmitMarkers(boolean value) {
+    mayOmitMarkers = value;
   }
 
   MarkerCheck getMarkers() {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -17,16 +18,23 @@ import org.apache.kafka.common.requests.FetchResponse;
 /**
  * Finds, in the batch headers of one response, a transaction whose marker Kafka has omitted
  * (KAFKA-20734). The broker gives its records the outcome of the producer's next transaction. Under
- * the transaction protocol of Kafka 4, that one has a later producer epoch.
+ * the transaction protocol of Kafka 4, that one has a later producer epoch. {@link
+ * LeaderlessTransactions} covers the older protocol.
  *
  * <p>Kafka omits a marker only while the partition has no leader. So only the records of an ended
  * leader epoch wait until their marker has been seen, for which the fetches run ahead.
  *
  * @param openTransactions those without a marker before {@code endOffset}
  * @param endOffset follows the last batch that has been scanned
+ * @param leaderless is not saved with an offset, because a new scan finds it again
  */
-record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
+record MarkerCheck(
+    List<OpenTransaction> openTransactions, long endOffset, LeaderlessTransactions leaderless) {
   static final MarkerCheck NONE = new MarkerCheck(List.of(), 0);
+
+  MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
+    this(openTransactions, endOffset, new LeaderlessTransactions());
+  }
 
   /** Returns the check that scans the batches from {@code offset} again. */
   MarkerCheck restartAt(long offset) {
@@ -81,6 +89,7 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
       }
     }
 
+    LeaderlessTransactions scanned = leaderless.copy(openByProducer.values());
     long nextOffset = endOffset;
     try {
       for (RecordBatch batch : FetchResponse.recordsOrFail(fetched).batches()) {
@@ -91,13 +100,22 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
           // Compaction removes a marker only after all records of its transaction.
           openByProducer.values().removeIf(open -> open.firstOffset() < decodedOffset);
         }
+        if (!outcomes.trustsMarkers()) {
+          scanned.recordLeaderEpoch(batch);
+        }
         if (batch.isControlBatch()) {
           OpenTransaction ended = openByProducer.remove(batch.producerId());
           if (ended != null && endsLaterTransaction(batch, ended)) {
             addUnmarked(ended, batch, unmarked);
+          } else if (ended != null) {
+            scanned.addMarker(batch, ended, fetched);
           }
-        } else if (batch.isTransactional() && batch.countOrNull() > 0) {
-          addBatch(batch, openByProducer, unmarked);
+        } else if (batch.isTransactional()
+            && batch.countOrNull() > 0
+            && outcomes
+                .findOutcome(fetched.partitionIndex(), batch.producerId(), batch.baseOffset())
+                .isEmpty()) {
+          scanned.addRecords(batch, addBatch(batch, openByProducer, unmarked));
         }
         nextOffset = batch.nextOffset();
       }
@@ -112,7 +130,7 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
             outcomes
                 .findOutcome(fetched.partitionIndex(), open.producerId(), open.firstOffset())
                 .isPresent());
-    return new MarkerCheck(List.copyOf(unmarked), nextOffset);
+    return new MarkerCheck(List.copyOf(unmarked), nextOffset, scanned);
   }
 
   /** Returns the transaction of {@code batch}, if its marker must be seen before its records. */
@@ -127,25 +145,27 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
         .findFirst();
   }
 
-  private static void addBatch(
+  /** Returns the transaction of {@code batch}. */
+  private static OpenTransaction addBatch(
       RecordBatch batch,
       Map<Long, OpenTransaction> openByProducer,
       List<OpenTransaction> unmarked) {
     OpenTransaction open = openByProducer.get(batch.producerId());
     if (open != null && open.producerEpoch() == batch.producerEpoch()) {
-      return;
+      return open;
     }
     if (open != null) {
       addUnmarked(open, batch, unmarked);
     }
-    openByProducer.put(
-        batch.producerId(),
+    OpenTransaction opened =
         new OpenTransaction(
             batch.producerId(),
             batch.producerEpoch(),
             batch.partitionLeaderEpoch(),
             batch.baseOffset(),
-            -1));
+            -1);
+    openByProducer.put(batch.producerId(), opened);
+    return opened;
   }
 
   /**
@@ -180,11 +200,12 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
    */
   Optional<String> findStopCause(
       int partition, long batchOffset, long offset, TransactionOutcomes outcomes) {
-    if (openTransactions.stream().noneMatch(OpenTransaction::lacksMarker)) {
+    List<OpenTransaction> ambiguous = leaderless.getAmbiguousTransactions();
+    if (ambiguous.isEmpty() && openTransactions.stream().noneMatch(OpenTransaction::lacksMarker)) {
       return Optional.empty();
     }
     List<OpenTransaction> unmarked =
-        openTransactions.stream()
+        Stream.concat(openTransactions.stream(), ambiguous.stream())
             .filter(OpenTransaction::lacksMarker)
             .sorted(Comparator.comparingLong(OpenTransaction::firstOffset))
             .toList();
@@ -192,16 +213,24 @@ record MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
       return Optional.empty();
     }
     List<String> ids = unmarked.stream().map(open -> outcomes.formatId(partition, open)).toList();
+    boolean isAmbiguous = ambiguous.contains(unmarked.getFirst());
     return Optional.of(
-        describeOmission(unmarked.getFirst(), ids.getFirst(), offset)
+        (isAmbiguous
+                ? "the partition had no leader during a transaction, so Kafka may have"
+                : "Kafka has")
+            + describeOmission(unmarked.getFirst(), ids.getFirst(), offset)
+            + (isAmbiguous
+                ? ". To take the outcome that Kafka's consumers get, set %s: true instead"
+                    .formatted(TransactionOutcomes.TRUST_MARKERS)
+                : "")
             + (ids.size() > 1
-                ? ". These later transactions lack theirs too: "
+                ? ". The outcomes of these later transactions are unknown too: "
                     + String.join(", ", ids.subList(1, ids.size()))
                 : ""));
   }
 
   private static String describeOmission(OpenTransaction open, String id, long offset) {
-    return "Kafka has omitted the marker of the transaction of producer %d, epoch %d, between offsets %d and %d, so its outcome is unknown; find it out from the producer, add \"%s\" to %s or %s in the source, and run job update%s"
+    return " omitted the marker of the transaction of producer %d, epoch %d, between offsets %d and %d, so its outcome is unknown; find it out from the producer, add \"%s\" to %s or %s in the source, and run job update%s"
         .formatted(
             open.producerId(),
             open.producerEpoch(),

@@ -11,8 +11,13 @@ import java.util.regex.Pattern;
 /**
  * The operator's statements about the transactions of one topic whose markers Kafka has omitted.
  * Each names a range of offsets, because an older producer has one epoch for many transactions.
+ *
+ * @param trustsMarkers whether only a proven omission stops a partition. The option is off by
+ *     default, because Kafka 4.3 and 4.4 can omit a marker without a trace. Turn it on for brokers
+ *     that have the fix (journal/bugs/kafka/omitted-marker-becomes-rows.md).
  */
-public record TransactionOutcomes(String topic, List<Statement> statements) {
+public record TransactionOutcomes(String topic, List<Statement> statements, boolean trustsMarkers) {
+  static final String TRUST_MARKERS = "trust_transaction_markers";
   static final String COMMITTED = "committed_transactions";
   static final String ABORTED = "aborted_transactions";
 
@@ -47,7 +52,13 @@ public record TransactionOutcomes(String topic, List<Statement> statements) {
         }
       }
     }
-    return new TransactionOutcomes(topic, List.copyOf(statements));
+    return new TransactionOutcomes(
+        topic, List.copyOf(statements), options.getBoolean(TRUST_MARKERS, false));
+  }
+
+  /** Returns the outcomes for a broker that writes every marker. */
+  TransactionOutcomes withTrustedMarkers() {
+    return new TransactionOutcomes(topic, statements, true);
   }
 
   /** Returns the entry that states the outcome of {@code transaction}, which lacks its marker. */

@@ -9,7 +9,6 @@ import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
-import io.epochlog.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -171,22 +170,6 @@ class BatchDecoderTest {
     batch.putInt(8, batch.capacity() - 12).putShort(21, CompressionType.SNAPPY.id);
     batch.putInt(17, Hashing.crc32c().hashBytes(batch.array(), 21, batch.capacity() - 21).asInt());
     return MemoryRecords.readableRecords(batch.flip());
-  }
-
-  /**
-   * The broker lists no aborted transaction, since the next one's commit marker ends it too. Before
-   * the transaction protocol of Kafka 4, that one has the same producer epoch.
-   */
-  @Test
-  void expectedFailureBrokerHasLostAnAbortMarker() {
-    MemoryRecords aborted =
-        MemoryRecords.withTransactionalRecords(
-            11, Compression.NONE, 7, (short) 0, 0, 0, new SimpleRecord("aborted".getBytes(UTF_8)));
-
-    try (BatchDecoder decoder = createDecoder(aborted)) {
-      int recordCount = decoder.decodeChunk().getRecordCount();
-      ExpectedFailure.assertFailsWith("but was: 1", () -> assertThat(recordCount).isZero());
-    }
   }
 
   private static byte @Nullable [] createBytes(Random random, int maxLengthBits) {

@@ -8,6 +8,7 @@ import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
 import io.epochlog.connector.kafka.source.TopicGuard;
 import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import io.epochlog.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A partition in which each batch has one offset. Producer 7 uses the protocol of Kafka 4. */
@@ -37,6 +39,7 @@ class MarkerCheckTest {
   private final List<AbortedTransaction> aborted = new ArrayList<>();
   private final List<Long> readOffsets = new ArrayList<>();
   private int leaderEpoch;
+  private int sequence;
   private ChunkQueue queue;
   private PartitionCursor cursor;
 
@@ -237,6 +240,110 @@ class MarkerCheckTest {
             new OpenTransaction(PRODUCER_ID, 2, 0, 3, -1));
   }
 
+  /** Each row describes the batches after a record of producer epoch 1 and a change of leader. */
+  @ParameterizedTest
+  @CsvSource(
+      useHeadersInDisplayName = true,
+      textBlock =
+          """
+      leaderEpoch, sequence, hasLaterRecord, markerEpoch, marker, expectedStop
+      2, 0, true,  1, COMMIT, true
+      2, 0, true,  1, ABORT,  true
+      2, 0, false, 1, ABORT,  true
+      2, 5, true,  2, ABORT,  true
+      2, 0, false, 1, COMMIT, false
+      1, 5, true,  1, COMMIT, false
+      1, 5, true,  1, ABORT,  false
+      2, 0, true,  2, COMMIT, false
+      2, 0, true,  2, ABORT,  false
+      """)
+  void stopsOnlyAtAnOlderProducersTransactionThatSpansASkippedLeaderEpoch(
+      int nextLeaderEpoch,
+      int firstSequence,
+      boolean hasLaterRecord,
+      int markerEpoch,
+      ControlRecordType marker,
+      boolean expectedStop) {
+    sequence = firstSequence;
+    addRecord(PRODUCER_ID, 1);
+    leaderEpoch = nextLeaderEpoch;
+    if (hasLaterRecord) {
+      addRecord(PRODUCER_ID, 1);
+    }
+    addMarker(markerEpoch, marker);
+    if (marker == ControlRecordType.ABORT) {
+      aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+    }
+
+    String stopCause = fetchEachBatch();
+
+    if (expectedStop) {
+      assertThat(stopCause).contains("may have omitted", "\"events:0:0-0/7\"");
+      assertThat(queue.getFetchPosition().offset()).isZero();
+      stateOutcome("trust_transaction_markers", "true");
+      assertThat(fetchEachBatch()).isNull();
+    } else {
+      assertThat(stopCause).isNull();
+    }
+    assertThat(queue.getFetchPosition().offset()).isEqualTo(batches.size());
+  }
+
+  /** One aborted transaction of Kafka 4's protocol has the same batches. */
+  @Test
+  void stopsAtAnOlderProducersFirstCommitBeforeAFencedTransaction() {
+    addRecord(PRODUCER_ID, 1);
+    leaderEpoch = 2;
+    sequence = 1;
+    addRecord(PRODUCER_ID, 1);
+    addMarker(2, ControlRecordType.ABORT);
+    aborted.add(new AbortedTransaction().setProducerId(PRODUCER_ID).setFirstOffset(0));
+
+    String stopCause = fetchEachBatch();
+
+    ExpectedFailure.assertFailsWith("not to be null", () -> assertThat(stopCause).isNotNull());
+  }
+
+  @Test
+  void asksForTheOutcomeBeforeEachSkippedLeaderEpoch() {
+    for (int epoch : List.of(0, 2, 4)) {
+      leaderEpoch = epoch;
+      addRecord(PRODUCER_ID, 1);
+    }
+    addMarker(1, ControlRecordType.COMMIT);
+
+    assertThat(fetchEachBatch()).contains("\"events:0:0-0/7\"");
+    stateOutcome("committed_transactions", "events:0:0-0/7");
+    assertThat(fetchEachBatch()).contains("\"events:0:1-1/7\"");
+    stateOutcome("aborted_transactions", "events:0:1-1/7");
+    assertThat(fetchEachBatch()).isNull();
+
+    assertThat(readOffsets).containsExactly(0L, 2L);
+  }
+
+  @Test
+  void passesASkippedLeaderEpochOfABrokerThatWritesEveryMarker() {
+    addRecord(PRODUCER_ID, 1);
+    leaderEpoch = 2;
+    addRecord(PRODUCER_ID, 1);
+    addMarker(1, ControlRecordType.COMMIT);
+    queue.setMayOmitMarkers(false);
+
+    assertThat(fetchEachBatch()).isNull();
+    assertThat(readOffsets).containsExactly(0L, 1L);
+  }
+
+  /** Fetches one batch at a time from the last leader, until the partition stops or ends. */
+  private @Nullable String fetchEachBatch() {
+    cursor.markValidated(Optional.of(leaderEpoch));
+    String stopCause = null;
+    for (int count = 0;
+        stopCause == null && cursor.getRequestOffset() < batches.size() && count < 50;
+        count++) {
+      stopCause = fetchRecords((int) cursor.getRequestOffset() + 1);
+    }
+    return stopCause;
+  }
+
   private void addUnmarkedTransaction(ControlRecordType nextOutcome) {
     addRecord(PRODUCER_ID, 1);
     addRecord(PRODUCER_ID, 2);
@@ -250,7 +357,7 @@ class MarkerCheckTest {
             Compression.NONE,
             producerId,
             (short) epoch,
-            0,
+            sequence,
             leaderEpoch,
             new SimpleRecord(new byte[1])));
   }
