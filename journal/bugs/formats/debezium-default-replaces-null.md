@@ -15,3 +15,5 @@ On real Debezium, 11 column types stopped before the wrong row, with `JsonConver
 **Cost.** Under a replacing converter, a row that really has the default stops until the option is set. A streamed row of a table with such a field is decoded once more; not measured.
 
 **Tests.** `DefaultValueTest`, of whose cases 21 failed before. It has the expected failure `rejectsASnapshotRowWhoseNullWasReplaced`.
+
+**Snapshots, in 0.6.0.** A snapshot row that equals a nullable column's default now stops too, unless a null in another such column of the row shows that the converter keeps nulls. The two inputs are still equal, so one of them must pay. Users of the default converter lose nothing, because their first streamed default already asked for the option. Users of the documented converter set `real_defaults` once. Remembering the evidence of earlier events was rejected: a snapshot comes first, and a stop would then depend on where a worker had restarted. The former expected failure is the test.

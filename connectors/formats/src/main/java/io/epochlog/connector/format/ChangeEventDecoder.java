@@ -124,10 +124,8 @@ final class ChangeEventDecoder {
             throw InputException.createMismatch(
                 "a Debezium change event, whose field op is r, c, u, d or t");
       }
-      if (operation.equals("c") || operation.equals("u")) {
-        checkDefaults(record);
-      }
       if (!operation.equals("d")) {
+        checkDefaults(record, /* isSnapshot= */ operation.equals("r"));
         fieldHistories.checkRow(record, operation, hasOldRow, output);
       }
       versions.handleRows(record, operation, output, firstRow);
@@ -241,11 +239,12 @@ final class ChangeEventDecoder {
   }
 
   /** A scan has no later events. It compares keys, and must not omit that of such a record. */
-  private void checkDefaults(SourceRecord record) {
+  private void checkDefaults(SourceRecord record, boolean isSnapshot) {
     if (!options.trustsDefaults() && record.getFieldHistory().getLaterEvents() != null) {
       int start = record.getValueStart();
       defaultValues.checkRow(
           record,
+          isSnapshot,
           newRows.getNullToastFields(record.getData(), start, start + record.getValueLength()));
     }
   }

@@ -16,11 +16,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
- * Rejects a streamed row whose nullable field has its default, if the converter writes defaults in
- * place of nulls. Each streamed event shows that: Debezium leaves its {@code source.snapshot} null,
- * and that field's default is "false". Not thread-safe.
+ * Rejects a row whose nullable field has its default, if the converter may write defaults in place
+ * of nulls. Each streamed event shows whether it does: Debezium leaves its {@code source.snapshot}
+ * null, and that field's default is "false". A snapshot event shows that it does not only by a null
+ * in another field with a default. Not thread-safe.
  */
 final class DefaultValueCheck {
   private static final int MAX_PROBE_COUNT = 64;
@@ -42,8 +44,8 @@ final class DefaultValueCheck {
     this.format = format;
   }
 
-  /** Checks an insert or an update, whose schema has {@code fields}. */
-  void checkRow(SourceRecord record, NullToastFields fields) {
+  /** Checks the new row of an event whose schema has {@code fields}. */
+  void checkRow(SourceRecord record, boolean isSnapshot, NullToastFields fields) {
     if (probes.size() > MAX_PROBE_COUNT) {
       probes.clear();
     }
@@ -59,13 +61,20 @@ final class DefaultValueCheck {
     probe.decoder().decodePayload(row, record.getData(), start, start + record.getValueLength());
     row.endRow(Operation.INSERT, 0);
     ColumnVector snapshot = scratch.getColumn(defaults.size());
-    if (snapshot.isNull(0) || !snapshot.getString(0).equals(REPLACED_SNAPSHOT_JSON)) {
+    boolean keepsNulls =
+        isSnapshot
+            ? IntStream.range(0, defaults.size())
+                .anyMatch(index -> scratch.getColumn(index).isNull(0))
+            : snapshot.isNull(0) || !snapshot.getString(0).equals(REPLACED_SNAPSHOT_JSON);
+    if (keepsNulls) {
       return;
     }
     for (int index = 0; index < defaults.size(); index++) {
       if (defaults.get(index).matchesValue(scratch.getColumn(index))) {
         throw new InputException(
-            "field \"%s\" has its default, which this topic's converter also writes in place of a null; set %s: true to store such values. If the table has nulls in columns with a default, first set replace.null.with.default=false in the converter, and afterwards take a new snapshot"
+            (isSnapshot
+                    ? "field \"%s\" of a snapshot row has its default, which a converter with default settings also writes in place of a null; set %s: true if the converter has replace.null.with.default=false, or the table has no nulls in columns with a default. Otherwise first set that in the converter, and afterwards take a new snapshot"
+                    : "field \"%s\" has its default, which this topic's converter also writes in place of a null; set %s: true to store such values. If the table has nulls in columns with a default, first set replace.null.with.default=false in the converter, and afterwards take a new snapshot")
                 .formatted(
                     scratch.getSchema().getColumn(index).name(), DebeziumOptions.REAL_DEFAULTS));
       }

@@ -3,7 +3,6 @@ package io.epochlog.connector.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.connector.text.InputException;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -124,13 +123,28 @@ class DefaultValueTest {
   /** A converter that keeps nulls sends the same event for a row that has the default. */
   @Test
   void rejectsASnapshotRowWhoseNullWasReplaced() {
-    String result =
-        createFixture("v int32")
-            .decodeText(null, formatEvent(NULLABLE_INTEGER, "r", "'true'", "500"));
+    DecoderFixture fixture = createFixture("v int32");
+    String replaced = formatEvent(NULLABLE_INTEGER, "r", "'true'", "500");
 
-    assertThat(result).isEqualTo("INSERT 1|500");
-    ExpectedFailure.assertFailsWith(
-        "INSERT 1|500", () -> assertThat(result).startsWith("rejected"));
+    assertThat(fixture.decodeText(null, replaced)).startsWith("rejected").contains(OPTION);
+    assertThat(fixture.decodeText(null, formatEvent(NULLABLE_INTEGER, "r", "'true'", "501")))
+        .isEqualTo("INSERT 1|501");
+    assertThat(fixture.decodeText(null, formatEvent(NULLABLE_INTEGER, "r", "'last'", "null")))
+        .isEqualTo("INSERT 1|null");
+    assertThat(fixture.setOption(OPTION, "true").decodeText(null, replaced))
+        .isEqualTo("INSERT 1|500");
+  }
+
+  @Test
+  void passesASnapshotRowWhoseOtherNullShowsThatTheConverterKeepsNulls() {
+    DecoderFixture fixture =
+        new DecoderFixture("id int64", "v int32", "w int32").setOption("envelope", "debezium");
+    String fields = NULLABLE_INTEGER + "},{'field':'w'," + NULLABLE_INTEGER;
+
+    assertThat(fixture.decodeText(null, formatEvent(fields, "r", "'true'", "500,'w':null")))
+        .isEqualTo("INSERT 1|500|null");
+    assertThat(fixture.decodeText(null, formatEvent(fields, "r", "'true'", "500,'w':1")))
+        .contains(OPTION);
   }
 
   private static DecoderFixture createFixture(String column) {
