@@ -21,3 +21,5 @@ Cost: 8 bytes in each offset. Tests, of which all but the last failed before: `G
 **A failed attempt.** Every last CSV record without a line break stopped its file. That refused complete files: 36 cases of the file source's tests failed, among them `FileSourceTest.readsOrdinaryVariationsAlike`, and `GrowingFileTest` no longer ended.
 
 **Tests.** `GrowingFileTest.waitsForAPausedWriterThatHasTheFileOpen`, `GrowingFileTest.stopsAtAnEditInTheMiddleOfTheSavedLines`, `FileUpdateTest.reportsAFinishedFileThatIsReplacedWithTheSameSize`, and the expected failure `GrowingFileTest.savesNoPartialRowOfAWriterThatClosesTheFileWhileItPauses`.
+
+**Looked at again for 0.6.0,** by reasoning only. A buffered writer pauses at a multiple of its buffer size, so a size that 4,096 divides is a hint. A stop there would refuse one in 4,096 complete files without a last line break, and a longer wait is one more time window. Neither was built.

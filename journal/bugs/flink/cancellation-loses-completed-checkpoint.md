@@ -17,3 +17,9 @@
 **Cost.** Two requests to the job manager and up to three to the coordinator when such a job ends. While no coordinator answers, they delay a cancellation by up to 60 s. That now includes jobs with a checkpoint directory.
 
 **Test.** `CancellationIT`. Both cases lost all rows of the checkpoint before the fix.
+
+**The open case, in 0.6.0.** The argument above weighed a loss against a refusal of "most failed jobs", and that was too pessimistic. A job that fails for good or is cancelled closes its tasks while it ends, and can then record that its later checkpoints were aborted, as a job without a directory already did. Every job now does so, and a successor without state trusts only that record, never an absent file. So it is refused exactly if its predecessor was killed, or ended within a restart or an outage, with a prepared checkpoint. A successor with restored state still trusts an absent file, because it reads those rows again.
+
+Two other fixes were not built. Refusing every job that retains no checkpoints would refuse Flink's default. Turning the retention on from the sink would leave a directory behind each cancelled job, and needs a checkpoint directory.
+
+A job that retains its checkpoints now also asks the job manager when it ends during a checkpoint. The former expected failure is `CancellationIT.refusesASuccessorOfACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns`.

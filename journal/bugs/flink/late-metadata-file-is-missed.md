@@ -21,3 +21,5 @@ The expected failure is `CheckpointOwnershipTest.restoresACheckpointThatIsStored
 **Cost.** One more file system call for each such location, once.
 
 **Test.** `PredecessorRestoreIT.jobWithoutStateIsRefusedOnceAnotherJobsCheckpointIsStored`. It also starts a job without state against a stored file, which no test did. The helper for a cancelled job had been weakened to wait only for the state `running`, and to repeat without limit until any exception. With a checkpoint directory it waits for the prepared checkpoint again. Without one it has ten attempts, and checks the refusal's text.
+
+**The limit, in 0.6.0.** It needs no fence. The ending job [records its aborted checkpoints](cancellation-loses-completed-checkpoint.md), so a job without state no longer sees the same log after an ordinary cancellation, and is refused otherwise. A job that has restored the predecessor can still replace a checkpoint that is stored late. It reads those rows again, and the late checkpoint's restore is refused. Tests: `PredecessorRestoreIT.jobWithoutStateIsRefusedBeforeAnotherJobsCheckpointIsStored`, and for the second look `restoredJobIsRefusedOnceAnotherJobsCheckpointIsStored`.

@@ -18,3 +18,5 @@ The writer has seen the same calls in both, so the requirement that makes it ref
 **Cost.** 1 MiB more for each connection, and a copy of each key and value. The tombstone of a changed key now ends its transaction. Not measured.
 
 **Test.** `UpdatePairingContract`, `UpdateBeforeFilterTest`. The divided update is the expected failure `KafkaSinkTest.writesNoTombstoneForAnUpdateThatACheckpointDivides`.
+
+**Looked at again for 0.6.0,** by reasoning only. Counting both kinds of row tells a key change from a divided update, but only in a writer of all vnodes, and not from a filter that drops the `UPDATE_AFTER`, as `HAVING` does. Holding the row in Flink's state and releasing it after a timeout would refuse nothing, but would delay every key change and filtered update for all sinks of the log, and make a record depend on a time window. Neither was built. Mode `upsert` has the writers' check, for topics whose consumers must never see such a tombstone.

@@ -1,6 +1,7 @@
 package io.epochlog.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.coordinator.state.CheckpointHistory;
 import io.epochlog.coordinator.state.OrderBarriers;
@@ -211,9 +212,9 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
     assertRows(3, 0);
   }
 
-  /** The same requests come from a successor of a job that never stores that checkpoint. */
+  /** Only a run with restored state checks a location, and it reads those rows again. */
   @Test
-  void restoresACheckpointThatIsStoredAfterAnotherRunHasCheckedItsLocation() {
+  void refusesACheckpointThatIsStoredAfterAnotherRunHasCheckedItsLocation() {
     ExternalCheckpoint.Builder firstStart = fetchStart(FIRST_RUN).toBuilder();
     firstStart.getSenderBuilder().addLocationsBuilder().setEpoch(1).setName("chk-1");
     ExternalCheckpoint storedLate = prepareAndClose(FIRST_RUN, firstStart.build(), 5);
@@ -221,9 +222,8 @@ class CheckpointOwnershipTest extends ExternalRunFixture {
     secondStart.getSenderBuilder().addCheckedLocations("chk-1");
     commitCheckpoint(prepareAndClose(SECOND_RUN, secondStart.build(), 2));
 
-    ExpectedFailure.assertFailsWith(
-        "the checkpoint for epoch 1 is not in the history",
-        () -> commitCheckpoint(markStored(storedLate, FIRST_RUN)));
+    assertThatThrownBy(() -> commitCheckpoint(markStored(storedLate, FIRST_RUN)))
+        .hasStackTraceContaining("the checkpoint for epoch 1 is not in the history");
 
     assertRows(2, 0);
   }

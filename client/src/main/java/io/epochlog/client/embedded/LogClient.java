@@ -28,9 +28,11 @@ import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +73,14 @@ public final class LogClient implements AutoCloseable {
   private final long newChainId;
 
   private final String storeId;
+
+  /**
+   * Without a store id, only a stored checkpoint shows that a client is the same application. So no
+   * other client may replace its candidate for epoch 1.
+   */
+  private final String firstLocationName;
+
+  private volatile boolean hasCreatedFirstEpoch;
   private volatile List<VnodeRange> restoredRanges = List.of();
   private volatile @Nullable Checkpoint verifiedCheckpoint;
 
@@ -106,9 +116,14 @@ public final class LogClient implements AutoCloseable {
             () ->
                 sinkRequirements.scheduleRefresh(
                     endpoint.getLoop(), () -> coordinator.call(describeLog, timeout)));
-    checkpoints =
-        createSession(WriterOptions.DEFAULT.owner(), 0).withCheckedLocations(List.of(storeId));
     newChainId = runtime.createRandom().nextLong();
+    firstLocationName =
+        storeId.isEmpty()
+            ? "a store without a store id (client %016x)".formatted(newChainId)
+            : storeId;
+    checkpoints =
+        createSession(WriterOptions.DEFAULT.owner(), 0)
+            .withCheckedLocations(Stream.of(storeId, firstLocationName).distinct().toList());
   }
 
   /**
@@ -123,8 +138,8 @@ public final class LogClient implements AutoCloseable {
   }
 
   /**
-   * Connects without a store id, so any other such client that restores the preceding checkpoint
-   * counts as a restart.
+   * Connects without a store id. If the application ends between the creation and the storing of
+   * its first checkpoint, its restart is refused like a second application.
    */
   public static LogClient connect(Path configFile, String jobName) {
     return connect(configFile, jobName, "");
@@ -284,9 +299,19 @@ public final class LogClient implements AutoCloseable {
           new Checkpoint(
               next.toMessage().toBuilder().setMayMoveKeys(true).setHasOnlyNewRanges(true).build());
     }
-    CheckpointLocation location =
-        CheckpointLocation.newBuilder().setEpoch(next.getEpoch()).setName(storeId).build();
-    checkpoints.prepareCheckpoint(next, List.of(location));
+    List<CheckpointLocation> locations = new ArrayList<>();
+    if (next.getEpoch() == 1) {
+      hasCreatedFirstEpoch = true;
+    }
+    // A later checkpoint's locations replace this one, which counts until its epoch is committed.
+    if (hasCreatedFirstEpoch) {
+      locations.add(CheckpointLocation.newBuilder().setEpoch(1).setName(firstLocationName).build());
+    }
+    if (next.getEpoch() > 1) {
+      locations.add(
+          CheckpointLocation.newBuilder().setEpoch(next.getEpoch()).setName(storeId).build());
+    }
+    checkpoints.prepareCheckpoint(next, locations);
     return next;
   }
 

@@ -93,7 +93,8 @@ final class ChainedEngine implements RecordedSource {
   }
 
   private Void runUntilShutdown() throws InterruptedException {
-    try (LogClient log = LogClient.connect(cluster, RecordedJob.NAME, LogClient.DEFAULT_TIMEOUT)) {
+    try (LogClient log =
+        LogClient.connect(cluster, RecordedJob.NAME, LogClient.DEFAULT_TIMEOUT, "engine")) {
       stored = log.getInitialCheckpoint();
       try {
         while (!executor.isShutdown()) {

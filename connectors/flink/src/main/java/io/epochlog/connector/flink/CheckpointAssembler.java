@@ -8,6 +8,7 @@ import io.epochlog.client.embedded.SinkRequirements;
 import io.epochlog.client.embedded.StagedCut;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointLocation;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.KeyMapping;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,8 +89,11 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
   /** The Flink checkpoints that are not known to be aborted or subsumed. */
   private transient NavigableMap<Long, CheckpointLocation> locationsByCheckpointId;
 
-  /** The last prepared checkpoint, if only the job manager's memory can hold it. */
-  private transient @Nullable Checkpoint checkpointWithoutLocation;
+  /** The last prepared checkpoint, with the id of its last barrier. */
+  private transient @Nullable Committable lastPrepared;
+
+  /** Whether the task knows no file of {@link #lastPrepared}. */
+  private transient boolean lacksLocation;
 
   /** The emitted checkpoints that may be uncommitted, oldest first. */
   private transient List<Committable> committables;
@@ -213,7 +217,8 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
               getContainingTask().getEnvironment(), checkpointId, options, streams);
       locationName.ifPresent(
           name -> locationsByCheckpointId.put(checkpointId, location.setName(name).build()));
-      checkpointWithoutLocation = locationName.isEmpty() ? lastCheckpoint : null;
+      lastPrepared = new Committable(checkpointId, lastCheckpoint);
+      lacksLocation = locationName.isEmpty();
       if (!absentLocations.isEmpty()) {
         checkLocations(absentLocations);
       }
@@ -247,8 +252,14 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     Environment task = getContainingTask().getEnvironment();
     ExternalizedCheckpointRetention retention =
         task.getJobConfiguration().get(CheckpointingOptions.EXTERNALIZED_CHECKPOINT_RETENTION);
-    if (retention == ExternalizedCheckpointRetention.RETAIN_ON_CANCELLATION
-        || !isCheckpointingEnabled()) {
+    boolean isRetained = retention == ExternalizedCheckpointRetention.RETAIN_ON_CANCELLATION;
+    // A program can set a storage that retains checkpoints at a path that no task knows.
+    Committable releasable =
+        lacksLocation && retention != ExternalizedCheckpointRetention.NO_EXTERNALIZED_CHECKPOINTS
+            ? null
+            : lastPrepared;
+    if (!isCheckpointingEnabled()
+        || (isRetained && (releasable == null || releasable.checkpointId() <= lastCompletedId))) {
       return;
     }
     JobTermination termination = JobTermination.fetchTermination(task, lastBarrierId).orElse(null);
@@ -257,15 +268,12 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
     try {
       for (Committable committable : committables) {
-        if (committable.checkpointId() <= termination.lastCompletedId()) {
+        if (!isRetained && committable.checkpointId() <= termination.lastCompletedId()) {
           session.commitCheckpoint(committable.checkpoint(), /* isStored= */ true);
         }
       }
-      // A program can set a storage that retains checkpoints at a path that no task knows.
-      if (checkpointWithoutLocation != null
-          && termination.isFinal()
-          && retention == ExternalizedCheckpointRetention.NO_EXTERNALIZED_CHECKPOINTS) {
-        releaseCheckpoint(checkpointWithoutLocation);
+      if (releasable != null && termination.isFinal()) {
+        releaseCheckpoint(releasable.checkpoint(), termination.lastCompletedId());
       }
     } catch (RpcException failure) {
       LOG.warn(
@@ -276,8 +284,15 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
   }
 
-  /** Has no effect if {@code prepared} is committed. */
-  private void releaseCheckpoint(Checkpoint prepared) {
+  /**
+   * Records that no checkpoint after {@code completedId} is stored, apart from savepoints. Has no
+   * effect if {@code prepared} is committed.
+   */
+  private void releaseCheckpoint(Checkpoint prepared, long completedId) {
+    locationsByCheckpointId
+        .tailMap(completedId, /* inclusive= */ false)
+        .values()
+        .removeIf(location -> MetadataFiles.isCheckpointFile(location.getName()));
     List<CheckpointLocation> locations = new ArrayList<>(locationsByCheckpointId.values());
     locations.add(
         CheckpointLocation.newBuilder()
@@ -327,18 +342,38 @@ final class CheckpointAssembler extends AbstractStreamOperator<CommittableMessag
     }
     Checkpoint start =
         restored == null ? selectFirstStart(head) : selectRestoredStart(head, restored);
-    checkLocations(head.pendingLocations().stream().map(CheckpointLocation::getName).toList());
+    // A file is also absent after Flink has deleted it, or before a slow job manager writes it. The
+    // sources have then committed a position after its rows, which only a restored state overrides.
+    checkLocations(
+        head.pendingLocations().stream()
+            .map(CheckpointLocation::getName)
+            .filter(name -> restored != null || name.equals(MetadataFiles.ENDED_JOB_LOCATION))
+            .toList());
     if (flags.contains(SinkFlag.DISCARD_PENDING_CHECKPOINT)) {
       session.discardPendingCheckpoint(start);
     }
     if (restored != null && start.getEpoch() == restored.getEpoch()) {
       session.verifyCheckpoint(start);
     } else {
-      session.verifyHead(start);
+      verifyHead(start, /* mayLoseRows= */ restored == null && !head.pendingLocations().isEmpty());
     }
     boolean mayHaveNewSelector =
         flags.contains(SinkFlag.UNCHECKED_KEY_SELECTOR) && start.toMessage().getRunId() != run.id();
     return mayHaveNewSelector ? start.withMovedKeys() : start;
+  }
+
+  private void verifyHead(Checkpoint start, boolean mayLoseRows) {
+    try {
+      session.verifyHead(start);
+    } catch (RpcException refusal) {
+      if (!mayLoseRows || refusal.getCode() != ErrorCode.ALREADY_EXISTS) {
+        throw refusal;
+      }
+      throw new RpcException(
+          refusal.getCode(),
+          refusal.getMessage()
+              + ". Flink may have completed and deleted that checkpoint, so start the source before its rows; in SQL the option is 'sink.discard-pending-checkpoint'");
+    }
   }
 
   /**

@@ -28,7 +28,7 @@ final class MetadataFiles {
   private static final Pattern CHECKPOINT_LOCATION =
       Pattern.compile(".*/" + CHECKPOINT_DIR_PREFIX + "\\d+/" + METADATA_FILE_NAME);
 
-  /** Replaces the location of a checkpoint that only the job manager of an ended job had. */
+  /** Replaces the locations of the checkpoints that an ended job has not completed. */
   static final String ENDED_JOB_LOCATION = "the memory of a Flink job that has ended";
 
   private MetadataFiles() {}
@@ -58,13 +58,18 @@ final class MetadataFiles {
         .map(directory -> new Path(directory, relativePath).toString());
   }
 
+  /** Returns whether {@code location} is the file of a checkpoint that is no savepoint. */
+  static boolean isCheckpointFile(String location) {
+    return CHECKPOINT_LOCATION.matcher(location).matches();
+  }
+
   /**
    * Returns true only if {@code location} is such a URI of a checkpoint, and the file system that
    * the job manager used has no such file, or if it is {@link #ENDED_JOB_LOCATION}. A savepoint
    * never counts, because its owner may move it.
    */
   static boolean isAbsent(String location) {
-    if (!CHECKPOINT_LOCATION.matcher(location).matches()) {
+    if (!isCheckpointFile(location)) {
       return location.equals(ENDED_JOB_LOCATION);
     }
     try {

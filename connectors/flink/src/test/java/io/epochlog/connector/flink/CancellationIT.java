@@ -1,12 +1,12 @@
 package io.epochlog.connector.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterators;
 import io.epochlog.client.embedded.LogClient;
-import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -89,14 +89,20 @@ class CancellationIT extends CountingJobFixture {
   }
 
   @Test
-  void commitsACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns() throws Exception {
+  void refusesASuccessorOfACompletedCheckpointThatFlinkDeletesWhileNoTaskRuns() throws Exception {
     setCheckpointDirectory();
     JobClient job = completeCheckpointWithoutCommit(/* failsAtCompletion= */ true);
     waitForTasks(job, ExecutionState::isTerminal);
 
     cancelJob(job);
 
-    ExpectedFailure.assertFailsWith("but was: 100L", this::assertSuccessorAddsItsRows);
+    assertThatThrownBy(this::assertSuccessorAddsItsRows)
+        .hasStackTraceContaining("start the source before its rows");
+    assertThat(fixture.getJob(jobName).getSavedRows()).isZero();
+    startJob(100, 100_000, createSink().withDiscardPendingCheckpoint())
+        .getJobExecutionResult()
+        .get();
+    fixture.assertExactOutput(jobName, 100);
   }
 
   private void setCheckpointDirectory() {

@@ -8,7 +8,6 @@ import io.epochlog.client.embedded.Checkpoint;
 import io.epochlog.client.embedded.LogClient;
 import io.epochlog.client.embedded.LogWriter;
 import io.epochlog.core.row.Operation;
-import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -126,14 +125,38 @@ class OwnershipIT extends CountingJobFixture {
     createFirstCheckpoint("first store");
   }
 
-  /** The same requests come from one application that fails before it stores the checkpoint. */
   @Test
   void embeddedApplicationsWithoutStoreIdsCannotReplaceEachOthersCheckpoint() throws Exception {
+    try (LogClient first = connectWithoutStoreId();
+        LogClient second = connectWithoutStoreId()) {
+      second.restoreCheckpoint(second.getInitialCheckpoint());
+      Checkpoint stored = createCheckpoint(first, first.getInitialCheckpoint(), 1);
+      createCheckpoint(first, stored, 10);
+
+      assertThatThrownBy(() -> createFirstCheckpoint("")).hasMessageContaining("may have stored");
+      assertThatThrownBy(() -> createCheckpoint(second, second.getInitialCheckpoint(), 100))
+          .hasMessageContaining("may have stored");
+
+      try (LogClient restarted = connectWithoutStoreId()) {
+        restarted.restoreCheckpoint(stored);
+        restarted.commitCheckpoint(createCheckpoint(restarted, stored, 1000));
+      }
+    }
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(1001);
+  }
+
+  @Test
+  void applicationWithoutAStoreIdDiscardsAFirstCheckpointThatItHasNotStored() throws Exception {
     createFirstCheckpoint("");
 
-    ExpectedFailure.assertFailsWith(
-        "Expecting code to raise a throwable",
-        () -> assertThatThrownBy(() -> createFirstCheckpoint("")).hasMessageContaining("stored"));
+    try (LogClient log = connectWithoutStoreId()) {
+      log.discardPendingCheckpoint(log.getInitialCheckpoint());
+      log.restoreCheckpoint(log.getInitialCheckpoint());
+      createCheckpoint(log, log.getInitialCheckpoint(), 10);
+      log.commitCheckpoint(createCheckpoint(log, log.getInitialCheckpoint(), 100));
+    }
+
+    assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(100);
   }
 
   @Test
@@ -163,6 +186,10 @@ class OwnershipIT extends CountingJobFixture {
       log.commitCheckpoint(second);
       assertThat(fixture.getJob(jobName).getSavedRows()).isEqualTo(101);
     }
+  }
+
+  private LogClient connectWithoutStoreId() {
+    return LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
   }
 
   private static Checkpoint createCheckpoint(LogClient log, Checkpoint previous, int rowCount)

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.embedded.Checkpoint;
+import io.epochlog.client.embedded.CheckpointSession;
 import io.epochlog.client.embedded.LogClient;
+import io.epochlog.client.embedded.LogWriter;
+import io.epochlog.client.embedded.WriterOptions;
+import io.epochlog.core.row.Operation;
 import io.epochlog.rpc.proto.CheckpointLocation;
+import io.epochlog.rpc.proto.KeyMapping;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -79,13 +85,28 @@ class PredecessorRestoreIT extends CountingJobFixture {
 
   /** The job manager may write the file after the tasks of its job have ended. */
   @Test
-  void jobWithoutStateIsRefusedOnceAnotherJobsCheckpointIsStored() throws Exception {
-    Path metadataFile = cancelAfterFirstPrepare();
+  void jobWithoutStateIsRefusedBeforeAnotherJobsCheckpointIsStored() throws Exception {
+    prepareCheckpointOfAnotherRun();
+
+    assertThatThrownBy(() -> startJob(100, 100_000, createSink()).getJobExecutionResult().get())
+        .hasStackTraceContaining(REFUSAL);
+    assertThat(listPendingLocations()).hasSize(1);
+  }
+
+  @Test
+  void restoredJobIsRefusedOnceAnotherJobsCheckpointIsStored() throws Exception {
+    String directory = fixture.getDirectory().toUri().toString();
+    JobClient stopped = startJob(20_000, 100, createSink());
+    fixture.waitForJob(jobName, status -> status.getSavedRows() > 0);
+    configuration.setString(
+        "execution.state-recovery.path",
+        stopped.stopWithSavepoint(false, directory, SavepointFormatType.CANONICAL).get());
+    fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
+    Path metadataFile = prepareCheckpointOfAnotherRun();
     configuration.setString("restart-strategy.type", "none");
     configuration.setString("execution.checkpointing.interval", "1000h");
     configuration.setString("execution.checkpointing.min-pause", "1000h");
     JobClient job = startJob(20_000, 100, createSink());
-    String directory = fixture.getDirectory().toUri().toString();
     fixture.waitForJob(jobName, status -> status.getState().equals("running"));
 
     Files.createDirectories(metadataFile.getParent());
@@ -145,14 +166,36 @@ class PredecessorRestoreIT extends CountingJobFixture {
     cancelJob(job);
   }
 
-  /** Returns where the job would have stored its first checkpoint. */
-  private Path cancelAfterFirstPrepare() throws Exception {
+  private void cancelAfterFirstPrepare() throws Exception {
     fixture.retainCheckpoints(configuration, jobName);
-    // The log forgets the checkpoint if the cancellation precedes the staging of a cut.
+    // The log forgets the checkpoint if the cancellation precedes the staging of a segment.
     for (int attempt = 0; attempt < 10 && listPendingLocations().isEmpty(); attempt++) {
       endStalledTasks(() -> !listPendingLocations().isEmpty(), PredecessorRestoreIT::cancelJob);
     }
-    return Path.of(URI.create(listPendingLocations().get(0).getName()));
+    assertThat(listPendingLocations()).isNotEmpty();
+  }
+
+  /** Acts as a job whose tasks were killed, and returns the file that its job manager may write. */
+  private Path prepareCheckpointOfAnotherRun() throws Exception {
+    Path directory = fixture.getDirectory().resolve(jobName + "-killed");
+    Files.createDirectories(directory.resolve("taskowned"));
+    Path metadataFile = directory.resolve("chk-9/_metadata");
+    try (LogClient log = LogClient.connect(Path.of(fixture.getConfigFile()), jobName);
+        LogWriter writer = log.openWriter()) {
+      CheckpointSession session = log.createSession(WriterOptions.DEFAULT.owner(), 3);
+      writer.writeRow(Operation.INSERT, row -> row.setLong(0, 1).setLong(1, -1));
+      Checkpoint next =
+          session.createNext(
+              session.fetchHead(3).checkpoint(),
+              List.of(writer.stageCut()),
+              KeyMapping.getDefaultInstance(),
+              /* endsRun= */ false);
+      CheckpointLocation.Builder location =
+          CheckpointLocation.newBuilder().setName(metadataFile.toUri().toString());
+      session.prepareCheckpoint(next, List.of(location.setEpoch(next.getEpoch()).build()));
+    }
+    fixture.waitForJob(jobName, status -> status.getState().equals("idle"));
+    return metadataFile;
   }
 
   private List<CheckpointLocation> listPendingLocations() {
