@@ -66,6 +66,11 @@ final class KafkaSinkConnection implements SinkConnection {
   }
 
   @Override
+  public void setWaitListener(Consumer<String> listener) {
+    clients.setWaitListener(listener);
+  }
+
+  @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
     session = clients.computeResult(() -> openSession(initial));
     if (progress.stream().noneMatch(VnodeProgress::isMissing)) {
@@ -127,7 +132,12 @@ final class KafkaSinkConnection implements SinkConnection {
         timed,
         progressTopic,
         positions,
-        new RecordWriter(options.topic(), encoders, timed.producer(), partitionCount));
+        new RecordWriter(
+            options.topic(),
+            encoders,
+            timed.producer(),
+            partitionCount,
+            clients::reportQuotaDelay));
   }
 
   /** Returns none in mode upsert. A sink that this one continues has placed the same keys. */

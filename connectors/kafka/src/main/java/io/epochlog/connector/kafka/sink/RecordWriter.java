@@ -46,6 +46,7 @@ final class RecordWriter implements Closeable {
   private final Encoders encoders;
   private final UpdateBeforeFilter<KeyedRecord> updateFilter;
   private final Callback offsetRecorder = this::recordOffset;
+  private final Runnable responseListener;
 
   /** By partition, the offset after the transaction's last acknowledged record, or 0. */
   private final AtomicLongArray endOffsets;
@@ -54,7 +55,12 @@ final class RecordWriter implements Closeable {
   private final AtomicReference<@Nullable Exception> firstFailure = new AtomicReference<>();
 
   RecordWriter(
-      String topic, Encoders encoders, KafkaProducer<byte[], byte[]> producer, int partitionCount) {
+      String topic,
+      Encoders encoders,
+      KafkaProducer<byte[], byte[]> producer,
+      int partitionCount,
+      Runnable responseListener) {
+    this.responseListener = responseListener;
     this.topic = topic;
     this.encoders = encoders;
     this.producer = producer;
@@ -123,6 +129,7 @@ final class RecordWriter implements Closeable {
   }
 
   private void recordOffset(RecordMetadata metadata, @Nullable Exception failure) {
+    responseListener.run();
     if (failure == null) {
       endOffsets.accumulateAndGet(metadata.partition(), metadata.offset() + 1, Math::max);
     } else {

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -38,12 +39,15 @@ import org.jspecify.annotations.Nullable;
 final class SinkClients implements AutoCloseable {
   static final int BUFFER_BYTES = 4 << 20;
   private static final int MAX_BATCH_BYTES = 64 << 10;
+  private static final long QUOTA_CHECK_INTERVAL_NANOS = 1_000_000;
 
   private final KafkaSinkOptions options;
   private final List<Runnable> abortActions = new CopyOnWriteArrayList<>();
   private final List<Runnable> closeActions = new CopyOnWriteArrayList<>();
   private volatile boolean isAborted;
-  private volatile @Nullable KafkaProducer<byte[], byte[]> lastProducer;
+  private volatile @Nullable Metric throttleMetric;
+  private volatile long lastQuotaCheckNanos = System.nanoTime();
+  private volatile Consumer<String> waitListener = _ -> {};
   private volatile Consumer<String> stepListener = _ -> {};
 
   /** Uses the clients, and returns a result. */
@@ -62,6 +66,10 @@ final class SinkClients implements AutoCloseable {
 
   Duration getTimeout() {
     return options.timeout();
+  }
+
+  void setWaitListener(Consumer<String> listener) {
+    waitListener = listener;
   }
 
   void setStepListener(Consumer<String> listener) {
@@ -111,7 +119,11 @@ final class SinkClients implements AutoCloseable {
     KafkaProducer<byte[], byte[]> producer =
         new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
     // Within its timeout, close aborts an open transaction, for which consumers would wait.
-    lastProducer = producer;
+    throttleMetric =
+        producer.metrics().values().stream()
+            .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+            .findFirst()
+            .orElse(null);
     registerClient(
         () -> producer.close(Duration.ZERO), () -> producer.close(Duration.ofSeconds(1)));
     return producer;
@@ -138,6 +150,8 @@ final class SinkClients implements AutoCloseable {
   }
 
   <T> T computeResult(ClientQuery<T> query) throws SinkException {
+    // The response that imposes a delay may have ended the previous call.
+    findQuotaDelay().ifPresent(waitListener);
     try {
       return query.computeResult();
     } catch (InterruptedException e) {
@@ -148,16 +162,23 @@ final class SinkClients implements AutoCloseable {
     }
   }
 
+  /**
+   * Passes a quota's delay to the wait listener. Called on the producer's thread for each record.
+   */
+  void reportQuotaDelay() {
+    if (System.nanoTime() - lastQuotaCheckNanos > QUOTA_CHECK_INTERVAL_NANOS) {
+      lastQuotaCheckNanos = System.nanoTime();
+      findQuotaDelay().ifPresent(waitListener);
+    }
+  }
+
   /** Describes the delay that a quota has imposed on the producer within about the last minute. */
-  Optional<String> findQuotaDelay() {
-    return Optional.ofNullable(lastProducer).stream()
-        .flatMap(producer -> producer.metrics().values().stream())
-        .filter(metric -> metric.metricName().name().equals("produce-throttle-time-max"))
+  private Optional<String> findQuotaDelay() {
+    return Optional.ofNullable(throttleMetric)
         .map(metric -> (Double) metric.metricValue())
         .filter(delayMillis -> delayMillis > 0)
-        .findFirst()
         .map(
-            "a Kafka quota has delayed its requests by up to %.0f ms; raise the producer_byte_rate or request_percentage of its user or client.id, or set the sink's rows_per_second below that quota"
+            "a Kafka quota delays its requests by up to %.0f ms; raise the producer_byte_rate or request_percentage of its user or client.id, or set the sink's rows_per_second below that quota"
                 ::formatted);
   }
 

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -82,6 +83,8 @@ class BrokerLimitTest {
                     .withOption("properties.compression.type", "none")
                     .withOption("properties.delivery.timeout.ms", "6000"))) {
       topic.setProduceQuota("limited", 1000);
+      AtomicReference<String> waitCause = new AtomicReference<>();
+      driver.getConnection().setWaitListener(waitCause::set);
 
       assertThatThrownBy(
               () -> {
@@ -89,7 +92,8 @@ class BrokerLimitTest {
                   driver.addRow(0, id, "a".repeat(100_000)).commitRows();
                 }
               })
-          .hasMessageContaining("a Kafka quota has delayed its requests");
+          .hasMessageContaining("a Kafka quota delays its requests");
+      assertThat(waitCause.get()).contains("producer_byte_rate");
     }
   }
 

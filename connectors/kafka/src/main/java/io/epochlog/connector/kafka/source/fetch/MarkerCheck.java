@@ -10,10 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.NodeApiVersions;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.feature.SupportedVersionRange;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, in the batch headers of one response, a transaction whose marker Kafka has omitted
@@ -32,8 +35,20 @@ record MarkerCheck(
     List<OpenTransaction> openTransactions, long endOffset, LeaderlessTransactions leaderless) {
   static final MarkerCheck NONE = new MarkerCheck(List.of(), 0);
 
+  /** The {@code metadata.version} of Kafka 4.3, the first release that omits markers. */
+  private static final int FIRST_OMITTING_METADATA_VERSION = 30;
+
   MarkerCheck(List<OpenTransaction> openTransactions, long endOffset) {
     this(openTransactions, endOffset, new LeaderlessTransactions());
+  }
+
+  /** Returns whether a broker may omit markers. {@code versions} is null after its disconnect. */
+  static boolean mayOmitMarkers(@Nullable NodeApiVersions versions) {
+    if (versions == null) {
+      return true;
+    }
+    SupportedVersionRange range = versions.supportedFeatures().get("metadata.version");
+    return range != null && range.max() >= FIRST_OMITTING_METADATA_VERSION;
   }
 
   /** Returns the check that scans the batches from {@code offset} again. */

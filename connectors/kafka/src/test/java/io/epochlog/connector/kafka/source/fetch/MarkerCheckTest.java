@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.NodeApiVersions;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsResponseData.SupportedFeatureKey;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -326,7 +328,13 @@ class MarkerCheckTest {
     leaderEpoch = 2;
     addRecord(PRODUCER_ID, 1);
     addMarker(1, ControlRecordType.COMMIT);
-    queue.setMayOmitMarkers(false);
+    SupportedFeatureKey kafka42 =
+        new SupportedFeatureKey()
+            .setName("metadata.version")
+            .setMinVersion((short) 7)
+            .setMaxVersion((short) 29);
+    queue.setMayOmitMarkers(
+        MarkerCheck.mayOmitMarkers(new NodeApiVersions(List.of(), List.of(kafka42))));
 
     assertThat(fetchEachBatch()).isNull();
     assertThat(readOffsets).containsExactly(0L, 1L);
