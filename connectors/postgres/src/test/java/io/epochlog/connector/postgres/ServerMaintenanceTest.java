@@ -83,8 +83,9 @@ final class ServerMaintenanceTest extends PostgresFixture {
   }
 
   private long queryTemporaryTables(String aggregate) throws SQLException {
-    String sql = "SELECT %s FROM pg_class WHERE relpersistence = 't' AND relkind = 'r'";
-    return Long.parseLong(queryColumn(server, sql.formatted(aggregate)).getFirst());
+    String sql =
+        "SELECT " + aggregate + " FROM pg_class WHERE relpersistence = 't' AND relkind = 'r'";
+    return Long.parseLong(queryColumn(server, sql).getFirst());
   }
 
   private void consumeTransactionIds(int idCount) throws SQLException {
