@@ -25,6 +25,52 @@ if staged_part_count > 0 and not has_permission('UNLINK', staging_key) then
   return refuse_command('UNLINK')
 end
 
+-- Applies short integer sums in place. Returns false, having changed nothing, for any other change.
+-- Only a key without fields is looked up in the key list.
+local function try_lean_commit()
+  if staged_part_count > 0 or has_counts or #sum_counts > 0 or not lists_keys
+    or call('HLEN', 'epochlog:writers') > 1 then
+    return false
+  end
+  for column = 1, column_count do
+    if function_names[column] ~= 'add_integers' then return false end
+  end
+  local states, _, changes = cmsgpack.unpack(ARGV[9])
+  if #states > 0 then return false end
+  local step, is_seen, new_keys, assignment = column_count + 2, {}, {}, {}
+  for offset = 2, #changes, step do
+    local key = changes[offset - 1]
+    local row = try_call('HMGET', key, unpack(field_names))
+    if is_seen[key] or row.err or not has_permission('HSET', key, '', '') then return false end
+    is_seen[key] = true
+    if not row[1] then new_keys[#new_keys + 1] = key end
+    for column = 1, column_count do
+      local value, stored = changes[offset + column], row[column]
+      if not value or #value > LIMB_DIGITS then return false end
+      if stored then
+        if #stored > LIMB_DIGITS or not find(stored, '^-?%d+$') then return false end
+        changes[offset + column] = format('%d', stored + value)
+      end
+    end
+  end
+  load_entries(new_keys, 1)
+  local entry, list_assignments = cmsgpack.pack({[sink_tag] = field_names[1]}), {}
+  for index, key in ipairs(new_keys) do
+    if stored_entries[key] or not has_permission('HSET', list_key, '', '') then return false end
+    list_assignments[2 * index - 1], list_assignments[2 * index] = key, entry
+  end
+  call('HSET', progress_key, owner_field, format('%d', script_count + 1), unpack(progress_fields))
+  call('HINCRBY', progress_key, 'sequence_sum', sequence_increment)
+  store_list_entries(list_assignments)
+  for column = 1, column_count do assignment[2 * column - 1] = field_names[column] end
+  for offset = 2, #changes, step do
+    for column = 1, column_count do assignment[2 * column] = changes[offset + column] end
+    call('HSET', changes[offset - 1], unpack(assignment))
+  end
+  return true
+end
+if try_lean_commit() then return 1 end
+
 local merge_functions = {}
 for column = 1, column_count do
   merge_functions[column] = MERGE_FUNCTIONS[function_names[column]]
