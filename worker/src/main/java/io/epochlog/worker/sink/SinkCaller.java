@@ -198,9 +198,13 @@ final class SinkCaller {
     lease.raiseLimit();
     return runTransactionTask(
         "write",
-        () ->
-            Objects.requireNonNull(connection)
-                .writeChanges(producer.apply(lease.getLimitBytes() / LEASE_BYTES_PER_CHANGE_BYTE)));
+        () -> {
+          if (lease.getLimitBytes() > appliedLimitBytes) {
+            applyMemoryLimit();
+          }
+          return Objects.requireNonNull(connection)
+              .writeChanges(producer.apply(appliedLimitBytes / LEASE_BYTES_PER_CHANGE_BYTE));
+        });
   }
 
   CompletableFuture<?> commitRows(List<ProgressUpdate> updates) {

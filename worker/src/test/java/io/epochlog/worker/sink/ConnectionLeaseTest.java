@@ -59,6 +59,17 @@ class ConnectionLeaseTest extends SinkTaskFixture {
   }
 
   @Test
+  void raisesTheLimitOfAConnectionThatTakesOnlyChanges() {
+    sink.combining = true;
+    sink.demand = new MemoryDemand(MEBIBYTE, 32 * MEBIBYTE);
+    startSinkTasks(sink);
+    log.commitEpochs(1, 1);
+    runForSeconds(1);
+
+    assertThat(sink.totalLimitBytes).isBetween(40 * MEBIBYTE, 48 * MEBIBYTE);
+  }
+
+  @Test
   void leavesMemoryToOtherSinksWhileCallsIgnoreAborts() {
     ScriptedSink hung = new ScriptedSink(cluster);
     hung.hanging = true;
