@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 
 /** A real Valkey or Redis server with an append-only file, on a free loopback port. */
 public final class ValkeyServer implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
+  private static final Pattern READY_PATTERN =
+      Pattern.compile("Ready to accept connections|Sentinel ID is");
 
   private int port = LocalPorts.findFreeRange(1);
   private final Path logFile;
@@ -32,10 +35,15 @@ public final class ValkeyServer implements AutoCloseable {
    * @param arguments further arguments of the server
    */
   public ValkeyServer(String product, Path directory, String... arguments) throws IOException {
+    this(List.of(findProgram(product).toString()), directory, arguments);
+  }
+
+  private ValkeyServer(List<String> program, Path directory, String... arguments)
+      throws IOException {
     logFile = Files.createDirectories(directory).resolve("server.log");
+    command.addAll(program);
     Collections.addAll(
         command,
-        findProgram(product).toString(),
         "--bind",
         "127.0.0.1",
         "--port",
@@ -50,6 +58,13 @@ public final class ValkeyServer implements AutoCloseable {
         "0");
     Collections.addAll(command, arguments);
     process = startProcess(command, logFile);
+  }
+
+  /** Starts a Sentinel that monitors no server. */
+  public static ValkeyServer startSentinel(String product, Path directory) throws IOException {
+    Path file = Files.createFile(Files.createDirectories(directory).resolve("sentinel.conf"));
+    return new ValkeyServer(
+        List.of(findProgram(product).toString(), file.toString(), "--sentinel"), directory);
   }
 
   public int getPort() {
@@ -149,7 +164,7 @@ public final class ValkeyServer implements AutoCloseable {
             .redirectOutput(logFile.toFile())
             .start();
     long startNanos = System.nanoTime();
-    while (!Files.readString(logFile).contains("Ready to accept connections")) {
+    while (!READY_PATTERN.matcher(Files.readString(logFile)).find()) {
       if (!started.isAlive() || System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
         started.destroyForcibly();
         throw new IOException(command.getFirst() + " did not start: " + Files.readString(logFile));

@@ -7,7 +7,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
 import io.epochlog.client.connector.MemoryDemand;
-import io.epochlog.client.connector.SinkException;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -15,15 +14,43 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The changes of one transaction by vnode. Those above a heap limit go to a temporary file. */
 final class ChangeBuffer {
   private record Extent(long offset, int changeCount) {}
 
-  /** Receives changes. */
-  interface ChangeConsumer {
-    void acceptChange(Change change) throws IOException, SinkException;
+  /** Returns the changes of one vnode in the order of their addition. */
+  final class Reader {
+    private final int vnode;
+    private final Iterator<Extent> extents;
+    private final Iterator<Change> heapChanges;
+    private @Nullable DataInputStream input;
+    private int remainingCount;
+
+    private Reader(int vnode) {
+      this.vnode = vnode;
+      extents = extentsByVnode.get(vnode).iterator();
+      heapChanges = changesByVnode.get(vnode).iterator();
+    }
+
+    /** Returns null after the last change. */
+    @Nullable Change readChange() throws IOException {
+      if (remainingCount == 0 && extents.hasNext()) {
+        Extent extent = extents.next();
+        remainingCount = extent.changeCount();
+        input =
+            new DataInputStream(
+                new BufferedInputStream(
+                    Channels.newInputStream(requireNonNull(file).position(extent.offset()))));
+      }
+      if (remainingCount == 0) {
+        return heapChanges.hasNext() ? heapChanges.next() : null;
+      }
+      remainingCount--;
+      return Change.readChange(requireNonNull(input), vnode);
+    }
   }
 
   private final ListMultimap<Integer, Change> changesByVnode = ArrayListMultimap.create();
@@ -44,20 +71,9 @@ final class ChangeBuffer {
     }
   }
 
-  /** Passes on the changes of {@code vnode} in the order of their addition. */
-  void readChanges(int vnode, ChangeConsumer consumer) throws IOException, SinkException {
-    for (Extent extent : extentsByVnode.get(vnode)) {
-      DataInputStream input =
-          new DataInputStream(
-              new BufferedInputStream(
-                  Channels.newInputStream(requireNonNull(file).position(extent.offset()))));
-      for (int index = 0; index < extent.changeCount(); index++) {
-        consumer.acceptChange(Change.readChange(input, vnode));
-      }
-    }
-    for (Change change : changesByVnode.get(vnode)) {
-      consumer.acceptChange(change);
-    }
+  /** Only the latest reader may be used. */
+  Reader openReader(int vnode) {
+    return new Reader(vnode);
   }
 
   /** Drops all changes, and deletes the file. */

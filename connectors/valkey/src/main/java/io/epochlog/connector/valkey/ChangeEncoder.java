@@ -32,7 +32,7 @@ final class ChangeEncoder {
             options.aggregation().get().getFunction(valueIndexes[index]).isAdditive();
         change
             .values()
-            .set(index, value != null && isAdditive ? ValueText.negateNumber(value) : null);
+            .set(index, value != null && isAdditive ? NumberText.negateNumber(value) : null);
       }
     }
     return change;

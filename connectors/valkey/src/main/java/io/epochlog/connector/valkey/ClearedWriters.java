@@ -1,18 +1,21 @@
 package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Transaction;
-import redis.clients.jedis.params.ScanParams;
 
 /**
  * The replayed writers of those jobs of which no listed field remains. Their internal counts are
@@ -29,13 +32,15 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
     boolean repeatsInput(RecordedWriter writer) throws SinkException, IOException;
   }
 
-  /** The tags of the sinks that have a list entry of each kind. */
-  private record ListedTags(Set<String> withoutField, Set<String> deleted, Set<String> existing) {}
+  /** The tags of the sinks with a list entry that names no field, any field, or an existing one. */
+  private record ListedTags(
+      Set<String> withoutField, Set<String> withField, Set<String> existing) {}
 
   /** Only the input shows whether a job is loaded again if all its sums were null. */
   static ClearedWriters findClearedWriters(
       Jedis client,
       KeySpace keySpace,
+      SinkClaim claim,
       List<RecordedWriter> replayed,
       InputCheck inputCheck,
       Consumer<String> stepListener)
@@ -53,7 +58,7 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
     if (candidates.isEmpty() || readCountsKeys(client, remaining).isEmpty()) {
       return NONE;
     }
-    ListedTags tags = scanList(client, keySpace, listTags(replayed), stepListener);
+    ListedTags tags = scanList(client, keySpace, claim, listTags(replayed), stepListener);
     List<RecordedWriter> cleared = new ArrayList<>();
     for (RecordedWriter writer : candidates) {
       List<String> jobTags =
@@ -62,7 +67,7 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
                   .filter(other -> other.record().getLogId().equals(writer.record().getLogId()))
                   .toList());
       if (Collections.disjoint(jobTags, tags.existing)
-          && (!Collections.disjoint(jobTags, tags.deleted)
+          && (!Collections.disjoint(jobTags, tags.withField)
               || (!Collections.disjoint(jobTags, tags.withoutField)
                   && inputCheck.repeatsInput(writer)))) {
         cleared.add(writer);
@@ -75,14 +80,20 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
     return new ClearedWriters(cleared, List.copyOf(exclusiveKeys));
   }
 
-  /** {@code key-list.lua} resets the counts of each of their keys at its next row. */
+  /** {@link DeletionGuard} resets the counts of each of their keys at its next row. */
   void markCleared(Transaction transaction) {
     for (RecordedWriter writer : writers) {
       transaction.hset(
           KeyList.formatReplayedKey(writer.getKeySpace()).getBytes(UTF_8),
           formatTag(writer).getBytes(UTF_8),
-          CommitScript.packValues(exclusiveCountsKeys));
+          MessagePack.packValues(exclusiveCountsKeys));
     }
+  }
+
+  /** Returns the {@link #exclusiveCountsKeys} of a mark that {@link #markCleared} has stored. */
+  static List<String> unpackCountsKeys(byte[] mark) {
+    return ((List<?>) requireNonNull(MessagePack.unpackValues(mark).getFirst()))
+        .stream().map(name -> new String((byte[]) name, UTF_8)).toList();
   }
 
   private static Set<String> readCountsKeys(Jedis client, List<RecordedWriter> writers)
@@ -95,29 +106,40 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
   }
 
   private static ListedTags scanList(
-      Jedis client, KeySpace keySpace, List<String> tags, Consumer<String> stepListener) {
+      Jedis client,
+      KeySpace keySpace,
+      SinkClaim claim,
+      List<String> tags,
+      Consumer<String> stepListener)
+      throws SinkException {
     ListedTags found = new ListedTags(new HashSet<>(), new HashSet<>(), new HashSet<>());
-    List<Set<String>> groups = List.of(found.withoutField, found.deleted, found.existing);
-    List<String> pendingTags = new ArrayList<>(tags);
-    String cursor = ScanParams.SCAN_POINTER_START;
-    do {
-      stepListener.accept("scanning the list of keys with the prefix " + keySpace.prefix());
-      List<String> arguments = new ArrayList<>(List.of(cursor));
-      arguments.addAll(pendingTags);
-      List<?> page =
-          (List<?>)
-              Script.PROBE_KEYS.runScript(
-                  client,
-                  List.of(KeyList.formatListKey(keySpace)),
-                  Script.encodeStrings(arguments));
-      cursor = new String((byte[]) page.getFirst(), UTF_8);
-      for (int index = 0; index < groups.size(); index++) {
-        for (Object tag : (List<?>) page.get(index + 1)) {
-          groups.get(index).add(new String((byte[]) tag, UTF_8));
-        }
+    KeyList list = KeyList.openForReads(client, keySpace, claim);
+    for (ListEntry entry : list.scanEntries(client, stepListener)) {
+      entry
+          .fieldsByTag()
+          .forEach(
+              (tag, field) ->
+                  (field.equals(ListEntry.NO_FIELD) ? found.withoutField : found.withField)
+                      .add(tag));
+    }
+    found.withField.retainAll(tags);
+    Iterator<List<byte[]>> pages = ServerChecks.scanKeys(client, keySpace, stepListener);
+    while (!found.existing.containsAll(found.withField) && pages.hasNext()) {
+      List<Group> groups = pages.next().stream().map(key -> new Group(key, 0)).toList();
+      list.readEntries(client, groups, null);
+      groups =
+          groups.stream().filter(group -> requireNonNull(group.storedEntry).isListed()).toList();
+      ReadBatch batch = new ReadBatch(client, null);
+      groups.forEach(batch::readFieldNames);
+      batch.handleReplies();
+      for (Group group : groups) {
+        found.existing.addAll(
+            Maps.filterValues(
+                    requireNonNull(group.storedEntry).fieldsByTag(),
+                    group.storedFieldNames::contains)
+                .keySet());
       }
-      pendingTags.removeAll(found.existing);
-    } while (!cursor.equals(ScanParams.SCAN_POINTER_START) && !pendingTags.isEmpty());
+    }
     return found;
   }
 

@@ -1,269 +1,269 @@
 package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
-import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkClaim;
-import io.epochlog.core.schema.ColumnType;
-import java.io.ByteArrayOutputStream;
+import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Protocol;
+import redis.clients.jedis.params.ScanParams;
+import redis.clients.jedis.resps.ScanResult;
 
 /**
- * Calls {@code commit.lua}. Lists travel as MessagePack, which the server decodes in one call. The
- * changes of one script can exceed the heap, so all parts but the last are staged in a hash.
+ * Commits the changes of some vnodes: it locks their keys, reads them, merges the changes in the
+ * worker, and has {@code commit.lua} write the results with the progress.
+ *
+ * <p>The changes of one vnode can exceed the heap. Such a <i>large commit</i> locks all keys, and
+ * stages the writes of all parts but the last in a hash, with the state of each changed key.
  */
 final class CommitScript {
-  private static final int FALSE_TAG = 0xc2;
-  private static final int TRUE_TAG = 0xc3;
-  private static final int INT32_TAG = 0xd2;
-  private static final int SHORT_STRING_TAG = 0xa0;
-  private static final int MAX_SHORT_STRING_BYTES = 31;
-  private static final int STRING_TAG = 0xdb;
-  private static final int ARRAY_TAG = 0xdd;
+  /** What {@code commit.lua} does after its checks. */
+  private enum Mode {
+    CHECK_READS,
+    COMMIT_ALL_PARTS,
 
-  private static final int COUNTS_KEY_INDEX = 1;
-  private static final ByteString STAGED_STATE_PREFIX = ByteString.copyFromUtf8("state:");
+    /** Keeps the lock, and leaves the other parts to {@link KeyLock#continueCommit}. */
+    COMMIT_FIRST_PART
+  }
 
   /** Replaces the progress entry of {@code vnode}, which thereby advances by {@code rowCount}. */
   record EntryUpdate(String vnode, String nextEntry, long rowCount) {}
 
+  private interface Planning {
+    void planWrites(SharedState shared) throws SinkException;
+  }
+
+  private static final byte[] STAGED_STATE_PREFIX = "state:".getBytes(UTF_8);
+  private static final Long COMMITTED = 1L;
+  private static final Long REVOKED = -1L;
+
+  private final Jedis client;
   private final ValkeyOptions options;
-  private final List<String> keys;
-  private final byte[] columnDefinitions;
+  private final SinkClaim claim;
+  private final RowLayout layout;
+  private final @Nullable ChangeFilter filter;
   private final String token;
-  private final byte[] statesKey;
+  private final List<byte[]> scriptKeys;
   private final byte[] stagingKey;
+  private final KeyLock lock;
+  private @Nullable SharedState shared;
+  private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
+  private boolean isRetry;
   private long scriptCount;
   private int stagedPartCount;
 
-  CommitScript(ValkeyOptions options, SinkClaim claim, String token, String statesKey) {
-    this.token = token;
+  CommitScript(
+      Jedis client,
+      ValkeyOptions options,
+      SinkClaim claim,
+      RowLayout layout,
+      @Nullable ChangeFilter filter,
+      String token) {
+    this.client = client;
     this.options = options;
+    this.claim = claim;
+    this.layout = layout;
+    this.filter = filter;
+    this.token = token;
     KeySpace keySpace = options.keySpace();
-    List<String> fieldNames = new ArrayList<>();
-
-    List<String> functionNames = new ArrayList<>();
-    List<Integer> sumCounts = new ArrayList<>();
-    int[] valueIndexes = options.listValueIndexes();
-    for (int index : valueIndexes) {
-      if (!options.isInternal(index)) {
-        fieldNames.add(options.schema().getColumn(index).name());
-      }
-      functionNames.add(selectFunctionName(options, index));
-      options
-          .aggregation()
-          .flatMap(aggregation -> aggregation.columns().get(index).sumCounts())
-          .ifPresent(
-              counts ->
-                  IntStream.of(index, counts.valueCountIndex(), counts.rowCountIndex())
-                      .forEach(column -> sumCounts.add(Ints.indexOf(valueIndexes, column) + 1)));
-    }
-    columnDefinitions =
-        packValues(
-            fieldNames,
-            functionNames,
-            sumCounts,
-            options.recordsKeys(),
-            KeyList.formatTag(claim.sinkId().toString()));
-    String progressKey = keySpace.formatProgressKey(claim.sinkId().toString());
-    // claim.lua deletes the hash of this name.
-    String stagingName = progressKey + ":staged:" + token;
-    this.statesKey = statesKey.getBytes(UTF_8);
-    stagingKey = stagingName.getBytes(UTF_8);
-    keys =
-        Arrays.asList(
-            progressKey,
-            options.formatCountsKey(),
-            statesKey,
-            PositionFilter.formatMovedKey(keySpace, claim.logId()),
-            CountLayouts.formatRegistryKey(keySpace),
-            stagingName,
-            KeyList.formatListKey(keySpace),
-            KeyList.formatReplayedKey(keySpace));
+    scriptKeys = CommitKeys.listKeys(keySpace, claim);
+    stagingKey =
+        (keySpace.formatProgressKey(claim.sinkId().toString()) + ":staged:" + token)
+            .getBytes(UTF_8);
+    lock = new KeyLock(scriptKeys, token, keySpace.prefix());
   }
 
-  void setCountsKey(String countsKey) {
-    keys.set(COUNTS_KEY_INDEX, countsKey);
-  }
-
-  /** Returns the states that the keys of {@code changes} have after the staged parts. */
-  ChangeFilter.KeyStates readStates(Jedis client, List<Change> changes) {
-    List<ByteString> changedKeys = changes.stream().map(Change::key).distinct().toList();
-    Map<ByteString, ByteString> states =
-        readFields(client, statesKey, ByteString.EMPTY, changedKeys);
-    Map<ByteString, ByteString> staged =
-        stagedPartCount == 0
-            ? Map.of()
-            : readFields(client, stagingKey, STAGED_STATE_PREFIX, changedKeys);
-    states.putAll(staged);
-    changedKeys.forEach(key -> states.putIfAbsent(key, ByteString.EMPTY));
-    return new ChangeFilter.KeyStates(states, staged.keySet());
-  }
-
-  /** Uploads changes that the next {@link #tryCommit} applies before its own. */
-  void stagePart(Jedis client, ChangeFilter.Selection selection) {
-    stagedPartCount++;
-    List<byte[]> arguments = new ArrayList<>();
-    Collections.addAll(
-        arguments, stagingKey, ("part:" + stagedPartCount).getBytes(UTF_8), packPart(selection));
-    selection
-        .nextStates()
-        .forEach(
-            (key, state) ->
-                Collections.addAll(
-                    arguments, STAGED_STATE_PREFIX.concat(key).toByteArray(), state.toByteArray()));
-    client.sendCommand(Protocol.Command.HSET, arguments.toArray(byte[][]::new));
-  }
-
-  /** Frees the server's memory after a commit that has not applied its staged parts. */
-  void deleteStagedParts(Jedis client) {
-    if (stagedPartCount > 0) {
-      stagedPartCount = 0;
-      client.unlink(stagingKey);
+  /** Applies the remaining parts of every large commit on the prefix whose progress is stored. */
+  void finishLargeCommits(Consumer<String> stepListener) {
+    while (lock.continueCommit(client)) {
+      stepListener.accept("applying the parts of a large commit");
     }
   }
 
   /**
-   * Returns false, having changed nothing, if another connection has changed one of the key states.
+   * Uploads the writes of changes that the next {@link #tryCommit} applies before its own. Returns
+   * false like that method.
    */
-  boolean tryCommit(Jedis client, List<EntryUpdate> updates, ChangeFilter.Selection selection) {
-    List<String> progressFields = new ArrayList<>();
+  boolean tryStagePart(List<Change> changes) throws SinkException, IOException {
+    PartPlanner planner = new PartPlanner(client, options, layout, filter, changes);
+    if (stagedPartCount == 0) {
+      lock.selectAllKeys();
+    }
+    if (!tryPlanPart(planner, state -> planner.planChanges(state, false), true)) {
+      return false;
+    }
+    stagedPartCount++;
+    CommandArguments command =
+        new CommandArguments(Protocol.Command.HSET)
+            .add(stagingKey)
+            .add("part:" + stagedPartCount)
+            .add(planner.getPart().packCommands());
+    for (Group group : planner.listGroups()) {
+      command.add(Bytes.concat(STAGED_STATE_PREFIX, group.key)).add(group.packState());
+    }
+    client.getConnection().executeCommand(command);
+    return true;
+  }
+
+  /**
+   * Returns false, having changed nothing, if a value has changed since it was read or the lock was
+   * revoked. All changes must then be passed again, from the first part.
+   */
+  boolean tryCommit(List<Change> changes, List<EntryUpdate> updates)
+      throws SinkException, IOException {
+    PartPlanner planner = new PartPlanner(client, options, layout, filter, changes);
+    boolean assumesNewKeys = stagedPartCount == 0 && !isRetry;
+    isRetry = !tryCommit(planner, state -> planner.planChanges(state, assumesNewKeys), updates);
+    return !isRetry;
+  }
+
+  /** Forgets one page of the keys that users have deleted on purpose, if a commit has seen any. */
+  void releaseDeletedKeys() throws SinkException, IOException {
+    if (!lock.hasReleasedKeys() || !options.hasLockingWorkers() || !layout.isGrouped()) {
+      return;
+    }
+    ScanResult<Map.Entry<byte[], byte[]>> page =
+        client.hscan(
+            KeyList.formatReleasedKey(options.keySpace()).getBytes(UTF_8),
+            releaseCursor,
+            new ScanParams().count(ServerChecks.SCAN_KEY_COUNT));
+    releaseCursor = page.getCursorAsBytes();
+    PartPlanner planner = new PartPlanner(client, options, layout, null, List.of());
+    page.getResult().forEach(entry -> planner.addGroup(ByteString.copyFrom(entry.getKey())));
+    // After a conflict, a later commit finds the keys again.
+    tryCommit(planner, planner::planReleases, List.of());
+  }
+
+  /** Frees the lock and the server's memory after a failure. */
+  void abortCommit() {
+    stagedPartCount = 0;
+    lock.releaseLock(client);
+  }
+
+  private boolean tryCommit(PartPlanner planner, Planning planning, List<EntryUpdate> updates)
+      throws SinkException, IOException {
+    boolean isLarge = stagedPartCount > 0;
+    if (!isLarge) {
+      lock.selectKeys(planner.listGroups());
+    }
+    if (!tryPlanPart(planner, planning, isLarge)) {
+      return false;
+    }
+    // A worker of release 0.5.0 would neither wait for the remaining parts nor apply them.
+    Mode mode =
+        isLarge && !requireNonNull(shared).comparesReads()
+            ? Mode.COMMIT_FIRST_PART
+            : Mode.COMMIT_ALL_PARTS;
+    if (!tryRunScript(mode, planner.getPart(), updates)) {
+      return false;
+    }
+    scriptCount++;
+    stagedPartCount = 0;
+    lock.recordCommit();
+    if (mode == Mode.COMMIT_FIRST_PART) {
+      finishLargeCommits(_ -> {});
+    }
+    return true;
+  }
+
+  private boolean tryPlanPart(PartPlanner planner, Planning planning, boolean isLarge)
+      throws SinkException, IOException {
+    try {
+      if (stagedPartCount > 0) {
+        if (!lock.renewLock(client)) {
+          lock.recordRevocation();
+          abortCommit();
+          return false;
+        }
+        readStagedStates(planner.listGroups());
+        planner.sendReads(requireNonNull(shared)).handleReplies();
+      } else if (isLarge || !tryReadBehindRequest(planner)) {
+        acquireLock();
+        planner.sendReads(requireNonNull(shared)).handleReplies();
+      }
+      planning.planWrites(requireNonNull(shared));
+      return true;
+    } catch (SinkException e) {
+      // Another connection may have written between two of the reads.
+      stagedPartCount = 0;
+      if (tryRunScript(Mode.CHECK_READS, planner.getPart(), List.of())) {
+        throw planner.reportFailure(e);
+      }
+      return false;
+    }
+  }
+
+  /** Saves a round trip if the lock is free. */
+  private boolean tryReadBehindRequest(PartPlanner planner) throws SinkException {
+    if (shared == null || lock.wasContended()) {
+      return false;
+    }
+    lock.sendRequest(client.getConnection());
+    return planner.sendReads(shared).handleRepliesIfGranted(this::isStateCurrent, lock);
+  }
+
+  private void acquireLock() throws IOException {
+    lock.acquireLock(client);
+    while (!isStateCurrent()) {
+      shared = SharedState.readState(client, options, claim, layout, lock.getStateVersion());
+      lock.acquireLock(client);
+    }
+  }
+
+  private boolean isStateCurrent() {
+    return shared != null && shared.version().equals(lock.getStateVersion());
+  }
+
+  private void readStagedStates(List<Group> groups) {
+    byte[][] fields =
+        groups.stream()
+            .map(group -> Bytes.concat(STAGED_STATE_PREFIX, group.key))
+            .toArray(byte[][]::new);
+    List<byte[]> states = fields.length == 0 ? List.of() : client.hmget(stagingKey, fields);
+    for (int index = 0; index < fields.length; index++) {
+      if (states.get(index) != null) {
+        groups.get(index).restoreState(states.get(index));
+      }
+    }
+  }
+
+  private boolean tryRunScript(Mode mode, CommitPart part, List<EntryUpdate> updates) {
+    MessagePack progressFields = new MessagePack();
     long rowCount = 0;
     for (EntryUpdate update : updates) {
-      Collections.addAll(progressFields, update.vnode(), update.nextEntry());
+      progressFields.addValue(update.vnode());
+      progressFields.addValue(update.nextEntry());
       rowCount += update.rowCount();
     }
     List<byte[]> arguments =
         new ArrayList<>(
             Script.encodeStrings(
                 List.of(
-                    options.keySpace().prefix(),
-                    options.aggregation().isPresent() ? "merge" : "upsert",
-                    Long.toString(rowCount),
+                    mode.name(),
                     token,
                     Long.toString(scriptCount),
-                    Integer.toString(stagedPartCount))));
-    Collections.addAll(
-        arguments, columnDefinitions, packValues(progressFields), packPart(selection));
-    if (!Script.COMMIT.runScript(client, keys, arguments).equals(1L)) {
-      deleteStagedParts(client);
-      return false;
+                    requireNonNull(shared).version(),
+                    Integer.toString(stagedPartCount),
+                    Long.toString(rowCount))));
+    Collections.addAll(arguments, MessagePack.packValues(progressFields), part.packCommands());
+    Object result = Script.COMMIT.runScript(client, scriptKeys, arguments);
+    if (result.equals(REVOKED)) {
+      lock.recordRevocation();
     }
-    scriptCount++;
-    stagedPartCount = 0;
-    return true;
-  }
-
-  /** Returns the values of those of {@code keys} that have a field, which has {@code prefix}. */
-  private static Map<ByteString, ByteString> readFields(
-      Jedis client, byte[] hashKey, ByteString prefix, List<ByteString> keys) {
-    List<byte[]> values =
-        client.hmget(
-            hashKey,
-            keys.stream().map(key -> prefix.concat(key).toByteArray()).toArray(byte[][]::new));
-    Map<ByteString, ByteString> valuesByKey = new HashMap<>();
-    for (int index = 0; index < keys.size(); index++) {
-      if (values.get(index) != null) {
-        valuesByKey.put(keys.get(index), ByteString.copyFrom(values.get(index)));
-      }
+    if (!result.equals(COMMITTED)) {
+      abortCommit();
     }
-    return valuesByKey;
-  }
-
-  private static byte[] packPart(ChangeFilter.Selection selection) {
-    List<@Nullable ByteString> states = new ArrayList<>();
-    selection
-        .nextStates()
-        .forEach(
-            (key, state) -> {
-              states.add(key);
-              states.add(selection.storedStates().get(key));
-              states.add(state);
-            });
-    List<@Nullable Object> changes = new ArrayList<>();
-    for (Change change : selection.changes()) {
-      changes.add(change.key());
-      changes.add(change.isRetraction());
-      changes.addAll(change.values());
-    }
-    return packValues(states, selection.movedKeys(), changes);
-  }
-
-  /** Returns a key of {@code MERGE_FUNCTIONS} in {@code merge.lua}. */
-  private static String selectFunctionName(ValkeyOptions options, int columnIndex) {
-    ColumnType type = options.schema().getColumn(columnIndex).type();
-    String otherOrder = type.isTemporal() ? "time" : "bytes";
-    String order = type.isNumber() ? "number" : otherOrder;
-    return switch (options
-        .aggregation()
-        .map(aggregation -> aggregation.getFunction(columnIndex))
-        .orElse(MergeFunction.LAST)) {
-      case COUNT, SUM -> type.isFloat() || type.scale() > 0 ? "add_decimals" : "add_integers";
-      case MIN -> "min_" + order;
-      case MAX -> "max_" + order;
-      case LAST, KEY, NULLABLE_KEY -> "replace";
-    };
-  }
-
-  static byte[] packValues(@Nullable Object... values) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    // It only buffers. The streams of the JDK take a lock for each byte.
-    CodedOutputStream output = CodedOutputStream.newInstance(bytes);
-    try {
-      for (Object value : values) {
-        packValue(output, value);
-      }
-      output.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return bytes.toByteArray();
-  }
-
-  /** A null becomes false, because a Lua array cannot hold nil. */
-  private static void packValue(CodedOutputStream output, @Nullable Object value)
-      throws IOException {
-    switch (value) {
-      case null -> output.writeRawByte(FALSE_TAG);
-      case byte[] bytes -> {
-        if (bytes.length <= MAX_SHORT_STRING_BYTES) {
-          output.writeRawByte(SHORT_STRING_TAG | bytes.length);
-        } else {
-          output.writeRawByte(STRING_TAG);
-          output.writeFixed32NoTag(Integer.reverseBytes(bytes.length));
-        }
-        output.writeRawBytes(bytes);
-      }
-      case String text -> packValue(output, text.getBytes(UTF_8));
-      case ByteString bytes -> packValue(output, bytes.toByteArray());
-      case Boolean flag -> output.writeRawByte(flag ? TRUE_TAG : FALSE_TAG);
-      case Integer number -> {
-        output.writeRawByte(INT32_TAG);
-        output.writeFixed32NoTag(Integer.reverseBytes(number));
-      }
-      case List<?> elements -> {
-        output.writeRawByte(ARRAY_TAG);
-        output.writeFixed32NoTag(Integer.reverseBytes(elements.size()));
-        for (Object element : elements) {
-          packValue(output, element);
-        }
-      }
-      case Object other ->
-          throw new IllegalArgumentException("cannot pack a value of " + other.getClass());
-    }
+    return result.equals(COMMITTED);
   }
 }

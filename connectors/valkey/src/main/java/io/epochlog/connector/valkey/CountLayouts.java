@@ -1,11 +1,13 @@
 package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Column;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobRecord;
@@ -29,7 +31,7 @@ import redis.clients.jedis.Jedis;
 /**
  * Where the sinks of a key space count the rows of a group and the values of each sum. A count that
  * a query selects is a field of the group's hash, and each list of internal counts has a hash of
- * its own. A group's count is the total over all locations, which {@code counts.lua} finds in a
+ * its own. A group's count is the total over all locations, which {@link SharedState} finds in a
  * registry.
  */
 final class CountLayouts {
@@ -41,7 +43,7 @@ final class CountLayouts {
    * @param countsKey null if the count is in {@code field}
    * @param position that among the internal counts, from 1
    */
-  private record Location(
+  record Location(
       String sumName,
       boolean countsRows,
       @Nullable String countsKey,
@@ -67,30 +69,43 @@ final class CountLayouts {
   }
 
   /**
-   * Returns another hash of counts for a new sink, if the default one has the row count of another
-   * job with other sums. The names of their counts are equal if they select the counts of values.
+   * Returns a hash of counts for a new sink's job alone, if the default one has the counts of
+   * another job that is still running or has other sums. Their rows could not be told apart later.
+   *
+   * @throws SinkException of kind {@code REJECTED} if a running job with other sums selects the row
+   *     count under the same name
    */
   static Optional<String> findSeparateCountsKey(
-      Jedis client, ValkeyOptions options, SinkClaim claim) throws IOException {
+      Jedis client, ValkeyOptions options, SinkClaim claim, List<JobRecord> catalog)
+      throws IOException, SinkException {
     String defaultKey = options.formatCountsKey();
-    Set<String> sumNames = listSumsWithRowCountIn(listOwnLocations(options, null), defaultKey);
-    // Release 0.4.0 would continue the sink in the default hash.
-    if (sumNames.isEmpty() || !options.recordsKeys()) {
-      return Optional.empty();
-    }
+    List<Location> own = listOwnLocations(options, null);
+    List<String> ownNames = options.schema().columns().stream().map(Column::name).toList();
+    Set<String> sumNames = listSumsWithRowCountIn(own, defaultKey);
+    boolean needsSeparateKey = false;
     for (RecordedWriter writer : RecordedWriter.readWriters(client, options.keySpace())) {
-      Set<String> otherNames = listSumsWithRowCountIn(readLocations(client, writer), defaultKey);
-      if (!writer.record().getLogId().equals(claim.logId().toString())
-          && writer.getKeySpace().equals(options.keySpace())
-          && !otherNames.isEmpty()
-          && !otherNames.equals(sumNames)) {
-        List<String> names = new ArrayList<>(options.listCountNames());
-        names.addAll(sumNames);
-        return Optional.of(
-            options.keySpace().formatMetadataKey("sum-counts", String.join(",", names)));
+      if (writer.record().getLogId().equals(claim.logId().toString())
+          || !writer.getKeySpace().equals(options.keySpace())) {
+        continue;
       }
+      List<Location> others = readLocations(client, writer);
+      boolean isRunning = !writer.hasEndedIn(catalog);
+      if (isRunning) {
+        checkRowCounts(own, readColumnNames(client, writer), writer);
+        checkRowCounts(others, ownNames, writer);
+      }
+      Set<String> otherSumNames = listSumsWithRowCountIn(others, defaultKey);
+      needsSeparateKey |=
+          listCountsKeys(others).contains(defaultKey)
+              && (isRunning || !otherSumNames.equals(sumNames));
     }
-    return Optional.empty();
+    return needsSeparateKey
+        ? Optional.of(
+            options
+                .keySpace()
+                .formatMetadataKey(
+                    "job-counts", claim.logId() + "," + String.join(",", options.listCountNames())))
+        : Optional.empty();
   }
 
   /**
@@ -106,7 +121,7 @@ final class CountLayouts {
     for (Location location : readLocations(client, options, claim)) {
       client.hset(
           registryKey,
-          CommitScript.packValues(
+          MessagePack.packValues(
               location.sumName,
               location.countsRows,
               location.countsKey,
@@ -117,6 +132,22 @@ final class CountLayouts {
     return Objects.requireNonNullElse(
         readSeparateKey(client, options.keySpace(), claim.sinkId().toString()),
         options.formatCountsKey());
+  }
+
+  /** Returns the locations that {@link #registerLayouts} has stored. */
+  static List<Location> readRegistry(Jedis client, KeySpace keySpace) {
+    List<Location> locations = new ArrayList<>();
+    for (byte[] packed : client.hkeys(formatRegistryKey(keySpace).getBytes(UTF_8))) {
+      List<@Nullable Object> values = MessagePack.unpackValues(packed);
+      locations.add(
+          new Location(
+              requireNonNull(MessagePack.decodeString(values.getFirst())),
+              values.get(1) != null,
+              MessagePack.decodeString(values.get(2)),
+              (Integer) requireNonNull(values.get(3)),
+              MessagePack.decodeString(values.get(4))));
+    }
+    return locations;
   }
 
   /** Returns the names of all hashes of internal counts. */
@@ -131,6 +162,32 @@ final class CountLayouts {
   /** Returns the names of the hashes with the internal counts of {@code writer}. */
   static Set<String> readCountsKeys(Jedis client, RecordedWriter writer) throws IOException {
     return listCountsKeys(readLocations(client, writer));
+  }
+
+  /** A sink with {@code columnNames} must add no row to the count of a sum that it lacks. */
+  private static void checkRowCounts(
+      List<Location> locations, List<String> columnNames, RecordedWriter writer)
+      throws SinkException {
+    for (Location location : locations) {
+      if (location.countsRows
+          && location.field != null
+          && columnNames.contains(location.field)
+          && !columnNames.contains(location.sumName)) {
+        throw new SinkException(
+            SinkException.Kind.REJECTED,
+            "%s also counts its rows in the field %s, and only one of the two sinks has the sum %s, so a sum of zero could not be told from null. Replace this sink with one whose count(*) has another name"
+                .formatted(writer.describeSink(), location.field, location.sumName),
+            null);
+      }
+    }
+  }
+
+  private static List<String> readColumnNames(Jedis client, RecordedWriter writer)
+      throws IOException {
+    return writer.readInput(client).map(JobRecord::getTargetsList).orElse(List.of()).stream()
+        .flatMap(target -> target.getSpec().getConnector().getQuery().getColumnsList().stream())
+        .map(QueryColumn::getName)
+        .toList();
   }
 
   private static Set<String> listCountsKeys(Collection<Location> locations) {

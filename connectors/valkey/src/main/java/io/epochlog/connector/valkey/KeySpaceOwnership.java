@@ -8,7 +8,6 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.io.IOException;
@@ -29,6 +28,9 @@ import redis.clients.jedis.Transaction;
 final class KeySpaceOwnership {
   /** The field of a progress hash that makes every claim and commit fail. */
   static final String FENCED_FIELD = "fenced";
+
+  /** The field of a progress hash that cancels the remaining parts of a large commit. */
+  private static final String DISPLACED_FIELD = "displaced";
 
   private final Jedis client;
   private final KeySpace keySpace;
@@ -58,12 +60,6 @@ final class KeySpaceOwnership {
    * @throws SinkException of kind {@code REJECTED} if the sink may not write the keys
    */
   void acquireKeySpace(List<VnodeProgress> start) throws SinkException, IOException {
-    if (!context.isRecording()) {
-      throw new SinkException(
-          SinkException.Kind.REJECTED,
-          FeatureLevel.V0_4.describeRequirement("a valkey sink"),
-          null);
-    }
     boolean isAcquired = false;
     while (!isAcquired) {
       client.watch(RecordedWriter.RECORDS_KEY);
@@ -106,6 +102,7 @@ final class KeySpaceOwnership {
               : ClearedWriters.findClearedWriters(
                   client,
                   keySpace,
+                  claim,
                   replayed,
                   writer -> findConflict(writer, job, Optional.empty(), true).isPresent(),
                   stepListener);
@@ -287,7 +284,8 @@ final class KeySpaceOwnership {
     Optional<String> separateCountsKey =
         isOnlyWriter || client.hexists(RecordedWriter.RECORDS_KEY, ownField)
             ? Optional.empty()
-            : CountLayouts.findSeparateCountsKey(client, options, claim);
+            : CountLayouts.findSeparateCountsKey(
+                client, options, claim, context.catalog().listJobs());
     WriterRecord record =
         WriterRecord.newBuilder()
             .setSinkId(sinkId)
@@ -310,7 +308,7 @@ final class KeySpaceOwnership {
             .build();
     try (Transaction transaction = client.multi()) {
       for (RecordedWriter other : displaced) {
-        transaction.hset(other.getProgressKey(), FENCED_FIELD, "");
+        transaction.hset(other.getProgressKey(), Map.of(FENCED_FIELD, "", DISPLACED_FIELD, ""));
         transaction.hdel(RecordedWriter.RECORDS_KEY, other.field());
         transaction.hdel(RecordedWriter.INPUTS_KEY, other.field());
       }
@@ -321,7 +319,7 @@ final class KeySpaceOwnership {
       if (stale != null) {
         stale.deleteMetadata(transaction);
       }
-      transaction.hdel(progressKey, FENCED_FIELD);
+      transaction.hdel(progressKey, FENCED_FIELD, DISPLACED_FIELD);
       transaction.hset(
           RecordedWriter.RECORDS_KEY.getBytes(UTF_8),
           ownField.getBytes(UTF_8),

@@ -34,14 +34,12 @@ record PositionFilter(ValkeyOptions options, LogId logId, Supplier<KeyOrderRule>
   public Selection selectChanges(Jedis client, List<Change> changes, KeyStates states)
       throws SinkException {
     KeyOrderRule rule = rules.get();
-    Selection selection =
-        new Selection(new ArrayList<>(), states.statesByKey(), new HashMap<>(), new ArrayList<>());
+    Selection selection = new Selection(new ArrayList<>(), new HashMap<>(), new ArrayList<>());
     for (Change change : changes) {
       ByteBuffer state =
           selection
               .nextStates()
-              .getOrDefault(
-                  change.key(), requireNonNull(selection.storedStates().get(change.key())))
+              .getOrDefault(change.key(), requireNonNull(states.statesByKey().get(change.key())))
               .asReadOnlyByteBuffer();
       KeyOrderRule.Decision decision =
           state.hasRemaining()

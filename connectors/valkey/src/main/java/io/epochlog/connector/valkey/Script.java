@@ -6,26 +6,34 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Transaction;
 import redis.clients.jedis.exceptions.JedisNoScriptException;
 
 /** The Lua scripts of the sink. */
 enum Script {
-  CLAIM("claim.lua"),
+  CLAIM("common.lua", "claim.lua"),
   CLEAR("clear.lua"),
-  PROBE_KEYS("probe-keys.lua"),
   TIMELINE("timeline.lua"),
-  COMMIT("arguments.lua", "merge.lua", "counts.lua", "key-list.lua", "commit.lua");
+  LOCK("common.lua", "lock.lua"),
+  UNLOCK("common.lua", "unlock.lua"),
+  READ_ENTRIES("common.lua", "digests.lua", "read-entries.lua"),
+  SCAN_ENTRIES("common.lua", "digests.lua", "scan-entries.lua"),
+  COMMIT("common.lua", "digests.lua", "part.lua", "commit.lua"),
+  CONTINUE_COMMIT("common.lua", "digests.lua", "part.lua", "continue-commit.lua");
 
   private final String source;
   private final String digest;
 
   @SuppressWarnings("deprecation") // The server identifies a script by its SHA-1 digest.
   Script(String... resourceNames) {
-    // With this line, a server without free memory refuses the whole script before it starts.
-    StringBuilder text = new StringBuilder("#!lua\n");
+    // Without this flag, a server without free memory refuses the whole script before it starts.
+    StringBuilder text =
+        new StringBuilder(name().equals("UNLOCK") ? "#!lua flags=allow-oom\n" : "#!lua\n");
     for (String name : resourceNames) {
       try {
         text.append(Resources.toString(Resources.getResource(Script.class, name), UTF_8));
@@ -37,13 +45,23 @@ enum Script {
     digest = Hashing.sha1().hashString(source, UTF_8).toString();
   }
 
-  Object runScript(Jedis client, List<String> keys, List<byte[]> arguments) {
-    List<byte[]> encodedKeys = encodeStrings(keys);
+  Object runScript(Jedis client, List<byte[]> keys, List<byte[]> arguments) {
     try {
-      return client.evalsha(digest.getBytes(UTF_8), encodedKeys, arguments);
+      return client.evalsha(digest.getBytes(UTF_8), keys, arguments);
     } catch (JedisNoScriptException e) {
-      return client.eval(source.getBytes(UTF_8), encodedKeys, arguments);
+      return client.eval(source.getBytes(UTF_8), keys, arguments);
     }
+  }
+
+  /**
+   * The reply is a {@link JedisNoScriptException} until {@link #runScript} has loaded the script.
+   */
+  void sendScript(Connection connection, List<byte[]> keys, List<byte[]> arguments) {
+    List<byte[]> command =
+        new ArrayList<>(List.of(digest.getBytes(UTF_8), Protocol.toByteArray(keys.size())));
+    command.addAll(keys);
+    command.addAll(arguments);
+    connection.sendCommand(Protocol.Command.EVALSHA, command.toArray(byte[][]::new));
   }
 
   void queueScript(Transaction transaction, List<String> keys, List<String> arguments) {

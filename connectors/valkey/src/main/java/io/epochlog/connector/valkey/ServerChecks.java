@@ -1,11 +1,16 @@
 package io.epochlog.connector.valkey;
 
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterators;
 import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
@@ -28,6 +33,12 @@ final class ServerChecks {
     // A server reports its append-only file as off while it loads that file.
     if (info.getProperty("loading", "0").equals("1")) {
       throw new SinkException(SinkException.Kind.RETRYABLE, address + " is loading its data", null);
+    }
+    if (info.getProperty("server_mode", info.getProperty("redis_mode", "")).equals("sentinel")) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          address + " is a Sentinel, which the sink does not ask; url must lead to the primary",
+          null);
     }
     if (!info.getProperty("role", "").equals("master")) {
       throw new SinkException(
@@ -60,21 +71,37 @@ final class ServerChecks {
 
   /** Reports each page of the scan as a step of a claim. */
   static boolean hasKeys(Jedis client, KeySpace keySpace, Consumer<String> stepListener) {
+    return Iterators.any(scanKeys(client, keySpace, stepListener), page -> !page.isEmpty());
+  }
+
+  /** Returns whether a scan of at most {@code maxPageCount} pages shows that there is no key. */
+  static boolean isKnownEmpty(Jedis client, KeySpace keySpace, int maxPageCount) {
+    Iterator<List<byte[]>> pages = scanKeys(client, keySpace, _ -> {});
+    return Iterators.all(Iterators.limit(pages, maxPageCount), List::isEmpty) && !pages.hasNext();
+  }
+
+  /** Returns the keys of {@code keySpace} by page, and reports each page as a step of a claim. */
+  static Iterator<List<byte[]>> scanKeys(
+      Jedis client, KeySpace keySpace, Consumer<String> stepListener) {
     String step = "scanning for keys with the prefix " + keySpace.prefix();
     ScanParams parameters =
         new ScanParams().match(keySpace.formatScanPattern()).count(SCAN_KEY_COUNT);
-    byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
-    while (true) {
-      stepListener.accept(step);
-      ScanResult<byte[]> page = client.scan(cursor, parameters);
-      if (page.getResult().stream().anyMatch(keySpace::containsKey)) {
-        return true;
+    return new AbstractIterator<>() {
+      private @Nullable ScanResult<byte[]> page;
+
+      @Override
+      protected @Nullable List<byte[]> computeNext() {
+        if (page != null && page.isCompleteIteration()) {
+          return endOfData();
+        }
+        stepListener.accept(step);
+        page =
+            client.scan(
+                page == null ? ScanParams.SCAN_POINTER_START_BINARY : page.getCursorAsBytes(),
+                parameters);
+        return page.getResult().stream().filter(keySpace::containsKey).toList();
       }
-      if (page.isCompleteIteration()) {
-        return false;
-      }
-      cursor = page.getCursorAsBytes();
-    }
+    };
   }
 
   private static Optional<String> findProblem(Properties info) {

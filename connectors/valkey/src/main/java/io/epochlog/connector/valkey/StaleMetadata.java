@@ -54,6 +54,8 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
     transaction.unlink(
         CountLayouts.formatRegistryKey(keySpace),
         KeyList.formatListKey(keySpace),
+        KeyList.formatDigestsKey(keySpace),
+        KeyList.formatReleasedKey(keySpace),
         KeyList.formatReplayedKey(keySpace));
   }
 }

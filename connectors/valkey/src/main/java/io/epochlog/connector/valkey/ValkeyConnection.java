@@ -1,6 +1,7 @@
 package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.ChangeBatch;
@@ -14,13 +15,13 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -30,6 +31,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
+import redis.clients.jedis.exceptions.JedisDataException;
 
 /**
  * One sink task's connection. A script blocks the server's readers, so a commit runs as several
@@ -37,13 +39,31 @@ import redis.clients.jedis.Jedis;
  * failure between two of them, the next claim shows which vnodes have advanced.
  */
 final class ValkeyConnection implements SinkConnection {
-  /** A script takes no further vnode once it has this many changes or vnodes. */
-  private static final int SCRIPT_ITEM_COUNT = 128;
+  /**
+   * A script takes no further vnode once it has this many changes or vnodes. It then keeps readers
+   * waiting for about 3 ms.
+   */
+  private static final int MAX_SCRIPT_ITEM_COUNT = 1024;
 
-  private static final int SCRIPT_HEAP_BYTES = 64 << 10;
+  /**
+   * The limit doubles with each script and falls after a conflict, so that an unreliable connection
+   * or one beside a busy writer without locks commits some vnodes.
+   */
+  private static final int FIRST_SCRIPT_ITEM_COUNT = 128;
 
-  /** Bounds the changes of a script that are in the heap at once, and those that await a pair. */
-  private static final int PART_HEAP_BYTES = 256 << 10;
+  private static final int VNODES_PER_COMMAND = 512;
+
+  /** Bounds the changes that await a pair, and those of a part under the least memory limit. */
+  private static final int MIN_PART_HEAP_BYTES = 256 << 10;
+
+  /** A script for this many changes keeps readers waiting for about 10 ms. */
+  private static final int MAX_PART_HEAP_BYTES = 1 << 20;
+
+  /**
+   * The buffer takes half of the memory limit. The rest is for a batch of changes, and in a commit
+   * for a part's changes with their stored values, results and encoding.
+   */
+  private static final int LIMIT_BYTES_PER_PART_BYTE = 6;
 
   static final String SEQUENCE_SUM_FIELD = "sequence_sum";
 
@@ -52,7 +72,6 @@ final class ValkeyConnection implements SinkConnection {
   private final @Nullable ChangeFilter filter;
   private final ValkeySession session;
   private final ChangeEncoder encoder;
-  private final CommitScript commitScript;
   private final String progressKey;
 
   /** Distinguishes the connections of one generation. */
@@ -61,8 +80,12 @@ final class ValkeyConnection implements SinkConnection {
   private final ChangeBuffer buffer = new ChangeBuffer();
   private final List<VnodeProgress> progress = new ArrayList<>();
   private final UpdateBeforeFilter<Change> updateFilter =
-      new UpdateBeforeFilter<>(Change.CODEC, PART_HEAP_BYTES, buffer::addChange);
+      new UpdateBeforeFilter<>(Change.CODEC, MIN_PART_HEAP_BYTES, buffer::addChange);
   private Consumer<String> stepListener = _ -> {};
+  private @Nullable CommitScript commitScript;
+  private String countsKey;
+  private long partLimitBytes = MIN_PART_HEAP_BYTES;
+  private int scriptItemCount = FIRST_SCRIPT_ITEM_COUNT;
   private long recordedTimeline;
   private boolean wasAccepted;
   private boolean isUrlUnreachable;
@@ -74,17 +97,15 @@ final class ValkeyConnection implements SinkConnection {
     session = ValkeySession.createForSinkTask(options, claim.shardIndex());
     encoder = new ChangeEncoder(options);
     progressKey = options.keySpace().formatProgressKey(claim.sinkId().toString());
-    commitScript =
-        new CommitScript(
-            options, claim, token, filter == null ? progressKey : filter.getStatesKey());
+    countsKey = options.formatCountsKey();
   }
 
   /** Returns the stored progress of each of {@code vnodes}, which can be missing. */
   static List<VnodeProgress> readProgress(Jedis client, String progressKey, VnodeRange vnodes) {
     List<VnodeProgress> stored = new ArrayList<>();
-    for (int start = vnodes.start(); start < vnodes.end(); start += 4 * SCRIPT_ITEM_COUNT) {
+    for (int start = vnodes.start(); start < vnodes.end(); start += VNODES_PER_COMMAND) {
       String[] fields =
-          IntStream.range(start, Math.min(vnodes.end(), start + 4 * SCRIPT_ITEM_COUNT))
+          IntStream.range(start, Math.min(vnodes.end(), start + VNODES_PER_COMMAND))
               .mapToObj(Integer::toString)
               .toArray(String[]::new);
       for (String entry : client.hmget(progressKey, fields)) {
@@ -96,7 +117,10 @@ final class ValkeyConnection implements SinkConnection {
 
   @Override
   public void setMemoryLimit(long limitBytes) {
-    buffer.setLimitBytes(limitBytes);
+    buffer.setLimitBytes(limitBytes / 2);
+    partLimitBytes =
+        Math.clamp(
+            limitBytes / LIMIT_BYTES_PER_PART_BYTE, MIN_PART_HEAP_BYTES, MAX_PART_HEAP_BYTES);
   }
 
   @Override
@@ -120,7 +144,7 @@ final class ValkeyConnection implements SinkConnection {
           List<VnodeProgress> starts =
               claim.ownershipContext().isPresent() ? acquireKeySpace(client, initial) : initial;
           stepListener.accept("writing its progress to " + address);
-          for (List<VnodeProgress> part : Lists.partition(starts, SCRIPT_ITEM_COUNT)) {
+          for (List<VnodeProgress> part : Lists.partition(starts, FIRST_SCRIPT_ITEM_COUNT)) {
             List<String> arguments =
                 new ArrayList<>(
                     List.of(
@@ -136,13 +160,24 @@ final class ValkeyConnection implements SinkConnection {
             for (Object entry :
                 (List<?>)
                     Script.CLAIM.runScript(
-                        client, List.of(progressKey), Script.encodeStrings(arguments))) {
+                        client,
+                        CommitKeys.listKeys(options.keySpace(), claim),
+                        Script.encodeStrings(arguments))) {
               progress.add(
                   parseEntry(
                       claim.vnodes().start() + progress.size(),
                       entry instanceof byte[] bytes ? new String(bytes, UTF_8) : null));
             }
           }
+          commitScript =
+              new CommitScript(
+                  client,
+                  options,
+                  claim,
+                  RowLayout.create(options, claim, countsKey),
+                  filter,
+                  token);
+          commitScript.finishLargeCommits(stepListener);
           return List.copyOf(progress);
         });
   }
@@ -161,7 +196,7 @@ final class ValkeyConnection implements SinkConnection {
               (Long)
                   Script.TIMELINE.runScript(
                       client,
-                      List.of(progressKey),
+                      List.of(progressKey.getBytes(UTF_8)),
                       Script.encodeStrings(List.of(primaryId, Long.toString(recordedTimeline))));
           return new StoreIdentity(
               "valkey", timeline, options.keySpace().prefix(), "", "", primaryId);
@@ -252,13 +287,18 @@ final class ValkeyConnection implements SinkConnection {
             null);
       }
     }
+    CommitScript script = requireNonNull(commitScript);
     session.runCall(
-        client -> {
+        _ -> {
           updateFilter.flushRows();
-          Iterator<ProgressUpdate> remaining = updates.iterator();
-          try (Closeable _ = () -> commitScript.deleteStagedParts(client)) {
-            while (remaining.hasNext()) {
-              commitNextVnodes(client, remaining);
+          try {
+            for (int start = 0; start < updates.size(); ) {
+              start += tryCommitVnodes(script, updates.subList(start, updates.size()));
+            }
+            script.releaseDeletedKeys();
+          } catch (SinkException | JedisDataException e) {
+            try (Closeable _ = script::abortCommit) {
+              throw e;
             }
           }
           buffer.clearChanges();
@@ -293,6 +333,9 @@ final class ValkeyConnection implements SinkConnection {
     if (!hasProgress) {
       succession.checkShards(client);
     }
+    if (options.hasLockingWorkers()) {
+      client.hset(CommitKeys.LOCKING_WRITERS_KEY, progressKey, "");
+    }
     new KeySpaceOwnership(client, options, claim, stepListener).acquireKeySpace(initial);
     if (initial.stream().noneMatch(VnodeProgress::isMissing) && client.hlen(progressKey) == 0) {
       ValkeyShardRegistry registry = new ValkeyShardRegistry(client, options, claim, stepListener);
@@ -303,7 +346,7 @@ final class ValkeyConnection implements SinkConnection {
               ShardListCheck.isComparisonRequired(claim, wasAccepted))
           .registerSink(registry);
     }
-    commitScript.setCountsKey(CountLayouts.registerLayouts(client, options, claim));
+    countsKey = CountLayouts.registerLayouts(client, options, claim);
     return succession.limitStart(client, initial, hasProgress);
   }
 
@@ -326,29 +369,49 @@ final class ValkeyConnection implements SinkConnection {
     }
   }
 
-  private void commitNextVnodes(Jedis client, Iterator<ProgressUpdate> updates)
+  /** Commits the first of {@code updates}, and returns their number, or 0 after a conflict. */
+  private int tryCommitVnodes(CommitScript script, List<ProgressUpdate> updates)
       throws IOException, SinkException {
     List<CommitScript.EntryUpdate> entries = new ArrayList<>();
-    List<Integer> vnodes = new ArrayList<>();
-    ScriptChanges changes = new ScriptChanges(client, commitScript, filter, PART_HEAP_BYTES);
-    while (updates.hasNext()
-        && Math.max(entries.size(), changes.getChangeCount()) < SCRIPT_ITEM_COUNT
-        && changes.getHeapBytes() < SCRIPT_HEAP_BYTES) {
-      VnodeProgress next = updates.next().progress();
-      VnodeProgress previous = progress.set(next.vnode() - claim.vnodes().start(), next);
+    List<Change> part = new ArrayList<>();
+    long partBytes = 0;
+    boolean isLarge = false;
+    while (entries.size() < updates.size()
+        && !isLarge
+        && Math.max(entries.size(), part.size()) < scriptItemCount
+        && partBytes < partLimitBytes / 2) {
+      ProgressUpdate update = updates.get(entries.size());
+      VnodeProgress next = update.progress();
       entries.add(
           new CommitScript.EntryUpdate(
               Integer.toString(next.vnode()),
               formatEntry(next),
-              next.nextSequence() - previous.nextSequence()));
-      vnodes.add(next.vnode());
-      buffer.readChanges(next.vnode(), changes::addChange);
-    }
-    while (!changes.tryCommit(entries)) {
-      for (int vnode : vnodes) {
-        buffer.readChanges(vnode, changes::addChange);
+              next.nextSequence() - update.expectedSequence()));
+      ChangeBuffer.Reader changes = buffer.openReader(next.vnode());
+      for (Change change = changes.readChange(); change != null; change = changes.readChange()) {
+        // Readers must not see the state between the two rows of an update.
+        if (partBytes >= partLimitBytes
+            && (change.operation() != Operation.UPDATE_AFTER || partBytes >= 2 * partLimitBytes)) {
+          if (!script.tryStagePart(part)) {
+            return 0;
+          }
+          isLarge = true;
+          part = new ArrayList<>();
+          partBytes = 0;
+        }
+        part.add(change);
+        partBytes += change.estimateHeapBytes();
       }
     }
+    if (!script.tryCommit(part, entries)) {
+      scriptItemCount = Math.max(1, scriptItemCount / 4);
+      return 0;
+    }
+    for (ProgressUpdate update : updates.subList(0, entries.size())) {
+      progress.set(update.progress().vnode() - claim.vnodes().start(), update.progress());
+    }
+    scriptItemCount = Math.min(2 * scriptItemCount, MAX_SCRIPT_ITEM_COUNT);
+    return entries.size();
   }
 
   private String formatEntry(VnodeProgress position) {

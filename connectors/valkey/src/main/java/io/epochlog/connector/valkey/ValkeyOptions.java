@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
  * The options of a Valkey sink.
  *
  * @param aggregation absent in mode upsert
- * @param recordsKeys whether a grouped sink lists the keys that it creates. Release 0.4.0 would not
- *     remove a key from that list when it deletes the hash.
+ * @param hasLockingWorkers whether the feature level excludes workers of release 0.5.0, which know
+ *     neither {@link KeyLock} nor the compact {@link KeyList}
  */
 record ValkeyOptions(
     Schema schema,
@@ -31,7 +31,7 @@ record ValkeyOptions(
     Optional<SecretVariable> passwordVariable,
     Optional<Path> caFile,
     int maxConnections,
-    boolean recordsKeys) {
+    boolean hasLockingWorkers) {
   /** A Lua call takes fewer than 8,000 arguments, of which HSET needs two for each field. */
   private static final int MAX_COLUMN_COUNT = 3900;
 
@@ -48,7 +48,7 @@ record ValkeyOptions(
             options.findSecretVariable("password_env"),
             options.findString("ca_file").map(_ -> options.getPath("ca_file")),
             (int) options.getLong("max_connections", 4, 1, 1024),
-            options.getFeatureLevel().isAtLeast(FeatureLevel.V0_5));
+            options.getFeatureLevel().isAtLeast(FeatureLevel.V0_6));
     if (parsed.shards.isEmpty()) {
       throw options.createMissingKeyError("url");
     }

@@ -21,6 +21,7 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.ClientSetInfoConfig;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
@@ -95,7 +96,11 @@ final class ValkeySession implements AutoCloseable {
 
   private Jedis openClient() throws IOException, SinkException {
     DefaultJedisClientConfig.Builder config =
-        DefaultJedisClientConfig.builder().database(address.database());
+        DefaultJedisClientConfig.builder()
+            .database(address.database())
+            // The client ignores the reply, which can be the reason why the server closes the
+            // socket.
+            .clientSetInfoConfig(ClientSetInfoConfig.DISABLED);
     options.user().ifPresent(user -> config.user(user).password(""));
     readPassword().ifPresent(config::password);
     socket.setTcpNoDelay(true);

@@ -14,6 +14,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.ownership.RecordingSink;
+import io.epochlog.client.ownership.RecordingSink.RecordedWriters;
 import io.epochlog.connector.sql.KeyOrderOptions;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;

@@ -1,5 +1,6 @@
 package io.epochlog.connector.valkey;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.gson.JsonObject;
@@ -13,14 +14,21 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.DoubleFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text of values in keys and fields. */
 final class ValueText {
+  /** In ISO 8601, the year and the fraction of a second vary in width. */
+  private static final Pattern TIME_PATTERN = Pattern.compile("([+-]?\\d{1,18})(-[^Z]*)");
+
   private ValueText() {}
 
   static byte @Nullable [] formatValue(ColumnVector column, int row) {
@@ -32,9 +40,23 @@ final class ValueText {
         : formatScalar(column, row).getBytes(UTF_8);
   }
 
-  /** Returns the text of the negation of a finite {@code number}. */
-  static byte[] negateNumber(byte[] number) {
-    return new BigDecimal(new String(number, UTF_8)).negate().toPlainString().getBytes(UTF_8);
+  /** The result is empty if either text is not of {@code type}. */
+  static OptionalInt compareValues(ColumnType type, byte[] left, byte[] right) {
+    if (type.isNumber()) {
+      return NumberText.compareNumbers(left, right);
+    }
+    if (!type.isTemporal()) {
+      return OptionalInt.of(Arrays.compareUnsigned(left, right));
+    }
+    Matcher leftParts = TIME_PATTERN.matcher(new String(left, ISO_8859_1));
+    Matcher rightParts = TIME_PATTERN.matcher(new String(right, ISO_8859_1));
+    if (!leftParts.lookingAt() || !rightParts.lookingAt()) {
+      return OptionalInt.empty();
+    }
+    int yearOrder =
+        Long.compare(Long.parseLong(leftParts.group(1)), Long.parseLong(rightParts.group(1)));
+    return OptionalInt.of(
+        yearOrder == 0 ? leftParts.group(2).compareTo(rightParts.group(2)) : yearOrder);
   }
 
   /**

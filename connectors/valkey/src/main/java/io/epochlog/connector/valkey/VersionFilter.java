@@ -84,8 +84,7 @@ record VersionFilter(
   @Override
   public Selection selectChanges(Jedis client, List<Change> changes, KeyStates states)
       throws SinkException {
-    Selection selection =
-        new Selection(new ArrayList<>(), states.statesByKey(), new HashMap<>(), List.of());
+    Selection selection = new Selection(new ArrayList<>(), new HashMap<>(), List.of());
     ByteString logTag =
         ByteString.copyFrom(
             Hashing.sha256().hashString(logId.toString(), UTF_8).asBytes(), 0, TAG_BYTES);

@@ -1,19 +1,19 @@
 -- Makes a connection the owner of vnodes, and returns their entries, or false for a missing one.
--- KEYS: the progress hash, whose entries are "GENERATION TOKEN EPOCH NEXT_SEQUENCE". Its field
+-- The entries of the progress hash are "GENERATION TOKEN EPOCH NEXT_SEQUENCE". Its field
 -- "owner:TOKEN" counts the commit scripts of a connection that still owns all its vnodes.
 -- ARGV: generation, token, whether earlier calls of the connection have claimed vnodes,
 -- and for each vnode its number and its initial "EPOCH NEXT_SEQUENCE" or "".
-if redis.call('HEXISTS', KEYS[1], 'fenced') == 1 then
+if call('HEXISTS', progress_key, 'fenced') == 1 then
   return redis.error_reply('FENCED the sink was removed, or another sink has taken over its keys')
 end
 local owner_field = 'owner:' .. ARGV[2]
-if ARGV[3] == 'true' and redis.call('HEXISTS', KEYS[1], owner_field) == 0 then
+if ARGV[3] == 'true' and call('HEXISTS', progress_key, owner_field) == 0 then
   return redis.error_reply('FENCED another connection has claimed a vnode during this claim')
 end
 local entries, initial_sequences, fields, previous_tokens = {}, {}, {owner_field, '0'}, {}
 for index = 4, #ARGV, 2 do
   local vnode, position = ARGV[index], ARGV[index + 1]
-  local stored = redis.call('HGET', KEYS[1], vnode)
+  local stored = call('HGET', progress_key, vnode)
   if stored then
     local generation, token
     generation, token, position = string.match(stored, '^(%d+) (%S+) (.*)$')
@@ -32,17 +32,16 @@ for index = 4, #ARGV, 2 do
   end
 end
 for _, command in ipairs({'HINCRBY', 'HSET', 'HDEL'}) do
-  if not redis.acl_check_cmd(command, KEYS[1], 'sequence_sum', '0') then
-    return redis.error_reply('NOPERM the user may not run ' .. command .. ' on ' .. KEYS[1])
+  if not has_permission(command, progress_key, 'sequence_sum', '0') then
+    return redis.error_reply('NOPERM the user may not run ' .. command .. ' on ' .. progress_key)
   end
 end
 for token in pairs(previous_tokens) do
-  redis.call('HDEL', KEYS[1], 'owner:' .. token)
-  -- The parts of a commit that was interrupted.
-  redis.pcall('UNLINK', KEYS[1] .. ':staged:' .. token)
+  release_lock(token)
+  call('HDEL', progress_key, 'owner:' .. token)
 end
-redis.call('HSET', KEYS[1], unpack(fields))
+call('HSET', progress_key, unpack(fields))
 for _, sequence in ipairs(initial_sequences) do
-  redis.call('HINCRBY', KEYS[1], 'sequence_sum', sequence)
+  call('HINCRBY', progress_key, 'sequence_sum', sequence)
 end
 return entries

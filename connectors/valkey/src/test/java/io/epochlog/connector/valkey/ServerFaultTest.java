@@ -100,6 +100,24 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @Test
+  void namesTheClientLimitOfTheServer() {
+    openClient().configSet("maxclients", "1");
+
+    assertFailure(RETRYABLE, "max number of clients", this::openSumDriver);
+  }
+
+  @Test
+  void refusesASentinel() throws Exception {
+    try (ValkeyServer sentinel =
+        ValkeyServer.startSentinel(product, directory.resolve("sentinel"))) {
+      assertFailure(
+          REJECTED,
+          "is a Sentinel",
+          () -> openDriver(createUpsertOptions().withOption("url", sentinel.getUrl()), SCHEMA));
+    }
+  }
+
+  @Test
   void reportsAUrlThatRefusesNewConnections() throws Exception {
     SinkConnection connection = openDriver(createUpsertOptions(), SCHEMA).getConnection();
     Jedis client = openClient();
@@ -113,9 +131,10 @@ class ServerFaultTest extends ValkeyFixture {
     assertThat(connection.hasUnreachableHost()).isFalse();
   }
 
-  @Test
-  void stopsAtASumThatAnotherClientHasDeletedOrExpired() throws Exception {
-    SinkDriver driver = openSumDriver();
+  @ParameterizedTest
+  @EnumSource(names = {"V0_5", "V0_6"})
+  void stopsAtASumThatAnotherClientHasDeletedOrExpired(FeatureLevel firstLevel) throws Exception {
+    SinkDriver driver = openDriver(createGroupedOptions(SUM).withFeatureLevel(firstLevel), SCHEMA);
     driver.addRow(0, "a", 1).addRow(0, "b", 1).addRow(0, "c", 1).commitRows();
     Jedis client = openClient();
     client.del("card:a");
@@ -127,7 +146,11 @@ class ServerFaultTest extends ValkeyFixture {
         .containsExactlyInAnyOrder("card:a", "card:b");
 
     client.hset("card:a", "v0", "1");
-    client.hdel("epochlog:keys:1:card:", "card:b");
+    if (firstLevel == FeatureLevel.V0_5) {
+      client.hdel("epochlog:keys:1:card:", "card:b");
+    } else {
+      client.hset("epochlog:deleted-keys:1:card:", "card:b", "1");
+    }
     openSumDriver().addRow(0, "c", 2).addRow(0, "a", 2).addRow(0, "b", 2).commitRows();
     assertThat(List.of("a", "b", "c"))
         .map(key -> client.hget("card:" + key, "v0"))
@@ -147,10 +170,8 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @Test
-  void stopsAtADeletedSumThatItHasContinuedSinceTheFinalization() throws Exception {
-    openDriver(createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_4), SCHEMA)
-        .addRow(0, "a", 1)
-        .commitRows();
+  void stopsAtADeletedSumThatItHasContinuedFromAnUnlistedHash() throws Exception {
+    openClient().hset("card:a", "v0", "1");
     SinkDriver driver = openSumDriver();
     driver.addRow(0, "a", 1).commitRows();
     openClient().del("card:a");
@@ -159,9 +180,10 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DELETE", "INSERT"})
-  void continuesAKeyThatAnotherSinkHasEmptied(Operation operation) throws Exception {
-    SinkDriver sums = openSumDriver();
+  @CsvSource({"DELETE, V0_5", "INSERT, V0_5", "DELETE, V0_6", "INSERT, V0_6"})
+  void continuesAKeyThatAnotherSinkHasEmptied(Operation operation, FeatureLevel level)
+      throws Exception {
+    SinkDriver sums = openDriver(createGroupedOptions(SUM).withFeatureLevel(level), SCHEMA);
     sums.addRow(0, "a", 1).commitRows();
     claimVnodes(
             new SinkDriver(
@@ -175,16 +197,6 @@ class ServerFaultTest extends ValkeyFixture {
     sums.addRow(0, "a", 2).commitRows();
 
     assertThat(openClient().hget("card:a", "v0")).isEqualTo("2");
-  }
-
-  /** A worker of release 0.4.0 would delete a hash and leave its entry. */
-  @Test
-  void recordsNoKeyBeforeTheFinalization() throws Exception {
-    openDriver(createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_4), SCHEMA)
-        .addRow(0, "a", 1)
-        .commitRows();
-
-    assertThat(openClient().keys("epochlog:keys:*")).isEmpty();
   }
 
   @Test
@@ -210,10 +222,10 @@ class ServerFaultTest extends ValkeyFixture {
 
   /** The hash then differs from the sink's last write, as it does after a restore. */
   @Test
-  void continuesASumThatASinkOfRelease04HasChanged() throws Exception {
+  void continuesASumThatASinkOfAnEarlierLevelHasChanged() throws Exception {
     SinkDriver driver = openSumDriver();
     driver.addRow(0, "a", 2).commitRows();
-    ConnectorOptions earlier = createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_4);
+    ConnectorOptions earlier = createGroupedOptions(SUM).withFeatureLevel(FeatureLevel.V0_5);
     claimVnodes(
             new SinkDriver(
                 new ValkeySinkFactory().createSink(earlier, SCHEMA),

@@ -1,6 +1,7 @@
 package io.epochlog.connector.valkey;
 
 import static io.epochlog.client.connector.SinkException.Kind.REJECTED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,6 +11,7 @@ import com.google.common.collect.ListMultimap;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
@@ -21,16 +23,16 @@ import io.epochlog.testing.SinkDriver;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
@@ -59,18 +61,19 @@ class SumCountsTest extends ValkeyFixture {
     assertThat(openClient().hget("card:x:1", "total")).isNull();
   }
 
-  @Test
-  void namesTheCountsOfADeletedHashInItsAdvice() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"V0_5", "V0_6"})
+  void resetsTheCountsOfADeletedHashByItsAdvice(FeatureLevel level) throws Exception {
     Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
-    SinkDriver driver = openDriver(createSums(schema), schema);
+    ConnectorOptions options = createSums(schema).withFeatureLevel(level);
+    SinkDriver driver = openDriver(options, schema);
     driver.addRow(0, "a", 100, 1, 1).commitRows();
     Jedis client = openClient();
     client.del("card:a");
 
     String message = catchThrowable(driver.addRow(0, "a", null, 1, 0)::commitRows).getMessage();
-    Matcher deletions = Pattern.compile("HDEL (\\S+) KEY").matcher(message);
-    deletions.results().forEach(deletion -> client.hdel(deletion.group(1), "card:a"));
-    openDriver(createSums(schema), schema).addRow(0, "a", null, 1, 0).commitRows();
+    acceptLoss(message, "card:a");
+    openDriver(options, schema).addRow(0, "a", null, 1, 0).commitRows();
 
     assertThat(client.hget("card:a", "total")).isNull();
     assertThat(message).contains("UNLINK epochlog:missing-keys");
@@ -141,8 +144,11 @@ class SumCountsTest extends ValkeyFixture {
     assertThat(openClient().hget("card:a", "total")).isEqualTo("0");
   }
 
-  @Test
-  void rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildsTheDeletedHashesOfADroppedJobBesideAnotherJob(boolean hasPlainList)
+      throws Exception {
+    keepPlainList(hasPlainList);
     Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
     FakeCatalog.FakeJob dropped = catalog.submitJob(schema, "a").addSink(createSums(schema));
     claimVnodes(dropped.createDriver(0))
@@ -228,7 +234,6 @@ class SumCountsTest extends ValkeyFixture {
     assertThat(client.hget("card:null", "total")).isEqualTo(expectedSum);
   }
 
-  /** Both jobs add to one entry, which does not show the part of either. */
   @Test
   void countsTheReloadedRowsOfANullSumOnceBesideAnotherJobsRows() throws Exception {
     Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
@@ -247,10 +252,7 @@ class SumCountsTest extends ValkeyFixture {
         .commitRows();
     other.addChange(Operation.DELETE, 0, "null", null, 1, 0).commitRows();
 
-    String sum = openClient().hget("card:null", "total");
-    ExpectedFailure.assertFailsWith(
-        "the sum of no rows is null",
-        () -> assertThat(sum).withFailMessage("the sum of no rows is %s", sum).isEqualTo("0"));
+    assertThat(openClient().hget("card:null", "total")).isEqualTo("0");
   }
 
   @Test
@@ -357,16 +359,32 @@ class SumCountsTest extends ValkeyFixture {
   }
 
   @Test
-  void countsNoRowOfAJobWithOtherSumsThatSelectsTheSameRowCount() throws Exception {
+  void stopsAJobWithOtherSumsThatSelectsTheSameRowCount() throws Exception {
     CountedSum payments = openCountedSum("a", "rows", "_count_total");
     Schema schema = createKeyedSchema(1, "id", "refunds", "rows", "_count_refunds");
-    ConnectorOptions options = createSums(schema, "rows", _ -> "_count_refunds");
+    FakeCatalog.FakeJob job =
+        catalog.submitJob(schema, "b").addSink(createSums(schema, "rows", _ -> "_count_refunds"));
+    assertFailure(REJECTED, "count(*) has another name", () -> claimVnodes(job.createDriver(0)));
+    job.dropJob();
+    Schema renamed = createKeyedSchema(1, "id", "refunds", "refund_rows", "_count_refunds");
+    ConnectorOptions options = createSums(renamed, "refund_rows", _ -> "_count_refunds");
     SinkDriver refunds =
-        claimVnodes(catalog.submitJob(schema, "b").addSink(options).createDriver(0));
+        claimVnodes(catalog.submitJob(renamed, "b").addSink(options).createDriver(0));
 
     refunds.addRow(0, "a", 3, 1, 1).commitRows();
     payments.addRow(Operation.INSERT, "a", 5).addRow(Operation.DELETE, "a", 5).driver.commitRows();
     refunds.addChange(Operation.DELETE, 0, "a", 3, 1, 1).commitRows();
+
+    assertThat(openClient().hmget("card:a", "total", "refunds")).containsExactly("0", "0");
+  }
+
+  /** The state that two such jobs have left under release 0.5.0, which did not stop the second. */
+  @Test
+  void countsNoRowOfAJobWithOtherSumsThatHasSharedTheRowCountBefore() throws Exception {
+    CountedSum payments = openCountedSum("a", "rows", "_count_total");
+    openClient().hset("card:a", Map.of("refunds", "3", "rows", "1"));
+
+    payments.addRow(Operation.INSERT, "a", 5).addRow(Operation.DELETE, "a", 5).driver.commitRows();
 
     String sum = openClient().hget("card:a", "total");
     ExpectedFailure.assertFailsWith(
@@ -410,8 +428,9 @@ class SumCountsTest extends ValkeyFixture {
 
   /** Three jobs write their own sums to the same hashes, and are continued or loaded again. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void matchesAModelOfJobsThatShareHashes(int seed) throws Exception {
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void matchesAModelOfJobsThatShareHashes(int seed, boolean hasPlainList) throws Exception {
+    keepPlainList(hasPlainList);
     Random random = new Random(seed);
     Jedis client = openClient();
     List<ModelJob> jobs = new ArrayList<>();
@@ -425,6 +444,17 @@ class SumCountsTest extends ValkeyFixture {
       } else {
         job.changeAndCheckKey("k" + random.nextInt(4), random);
       }
+    }
+  }
+
+  /** A key space keeps the list of release 0.5.0 while that has an entry. */
+  private void keepPlainList(boolean hasPlainList) {
+    if (hasPlainList) {
+      openClient()
+          .hset(
+              "epochlog:keys:1:card:".getBytes(UTF_8),
+              "card:earlier".getBytes(UTF_8),
+              ListEntry.create(Map.of("earlier-sink", ListEntry.NO_FIELD)).packFields());
     }
   }
 

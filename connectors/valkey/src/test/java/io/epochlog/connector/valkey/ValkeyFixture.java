@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -98,6 +100,19 @@ abstract class ValkeyFixture {
     Jedis client = server.openClient();
     resources.add(client);
     return client;
+  }
+
+  /** Runs the commands with which {@code message} says to aggregate only later rows of a key. */
+  void acceptLoss(String message, String key) {
+    Jedis client = openClient();
+    Matcher commands = Pattern.compile("(HDEL|HSET) (\\S+) KEY").matcher(message);
+    while (commands.find()) {
+      if (commands.group(1).equals("HDEL")) {
+        client.hdel(commands.group(2), key);
+      } else {
+        client.hset(commands.group(2), key, "1");
+      }
+    }
   }
 
   ConnectorOptions createUpsertOptions() {

@@ -1,0 +1,263 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.SinkException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Jedis;
+
+/** Reads the keys of some changes, merges the changes into them, and plans the writes. */
+final class PartPlanner {
+  private final Jedis client;
+  private final ValkeyOptions options;
+  private final RowLayout layout;
+  private final @Nullable ChangeFilter filter;
+  private final List<Change> changes;
+  private final Map<ByteString, Group> groupsByKey;
+
+  /** The group of each of {@link #changes}. */
+  private final List<Group> changeGroups;
+
+  private final CommitPart part;
+  private @Nullable DeletionGuard stoppingGuard;
+
+  PartPlanner(
+      Jedis client,
+      ValkeyOptions options,
+      RowLayout layout,
+      @Nullable ChangeFilter filter,
+      List<Change> changes) {
+    this.client = client;
+    this.options = options;
+    this.layout = layout;
+    this.filter = filter;
+    this.changes = changes;
+    groupsByKey = LinkedHashMap.newLinkedHashMap(changes.size());
+    changeGroups = new ArrayList<>(changes.size());
+    changes.forEach(change -> changeGroups.add(addGroup(change.key())));
+    part = new CommitPart(options.keySpace());
+  }
+
+  Group addGroup(ByteString key) {
+    return groupsByKey.computeIfAbsent(
+        key, _ -> new Group(key.toByteArray(), layout.getColumnCount()));
+  }
+
+  List<Group> listGroups() {
+    return new ArrayList<>(groupsByKey.values());
+  }
+
+  CommitPart getPart() {
+    return part;
+  }
+
+  /** Sends the reads of the groups that are not staged. The caller handles the replies. */
+  ReadBatch sendReads(SharedState shared) {
+    ReadBatch batch = new ReadBatch(client, shared.comparesReads() ? part : null);
+    List<CountLayouts.Location> locations = shared.otherCounts();
+    List<byte[]> fields = new ArrayList<>(layout.fields());
+    List<Integer> fieldLocationIndexes = new ArrayList<>();
+    ListMultimap<String, Integer> locationIndexesByKey = ArrayListMultimap.create();
+    for (int index = 0; index < locations.size(); index++) {
+      CountLayouts.Location location = locations.get(index);
+      if (location.countsKey() == null) {
+        fields.add(requireNonNull(location.field()).getBytes(UTF_8));
+        fieldLocationIndexes.add(index);
+      } else {
+        locationIndexesByKey.put(location.countsKey(), index);
+      }
+    }
+    List<Group> groups = listGroups();
+    groups.removeIf(group -> group.isStaged);
+    int fieldCount = layout.fields().size();
+    for (Group group : groups) {
+      group.otherCounts = new byte[locations.size()][];
+      batch.readFields(
+          group.key,
+          fields,
+          values -> {
+            for (int index = 0; index < values.size(); index++) {
+              if (index < fieldCount) {
+                group.values[index] = (byte[]) values.get(index);
+              } else {
+                group.otherCounts[fieldLocationIndexes.get(index - fieldCount)] =
+                    (byte[]) values.get(index);
+              }
+            }
+          });
+    }
+    for (String countsKey : locationIndexesByKey.keySet()) {
+      batch.readMetadata(
+          countsKey,
+          groups,
+          (group, text) -> {
+            List<byte[]> counts = RowLayout.splitCounts(text);
+            for (int index : locationIndexesByKey.get(countsKey)) {
+              group.otherCounts[index] =
+                  Iterables.get(counts, locations.get(index).position() - 1, null);
+            }
+          });
+    }
+    if (layout.hasCounts()) {
+      batch.readMetadata(layout.countsKey(), groups, this::assignCounts);
+    }
+    if (filter != null) {
+      batch.readMetadata(
+          filter.getStatesKey(), groups, (group, state) -> group.filterState = state);
+    }
+    return batch;
+  }
+
+  /**
+   * Plans the writes of the changes, once the replies of {@link #sendReads} are handled. See {@link
+   * DeletionGuard#findMissingGroups}.
+   */
+  void planChanges(SharedState shared, boolean assumesNewKeys) throws SinkException {
+    List<Change> selected = changes;
+    List<Group> selectedGroups = changeGroups;
+    if (filter != null && !changes.isEmpty()) {
+      selected = selectChanges(filter);
+      selectedGroups = Lists.transform(selected, change -> addGroup(change.key()));
+    }
+    List<Group> changedGroups = new ArrayList<>();
+    for (Group group : selectedGroups) {
+      if (!group.isChanged) {
+        group.isChanged = true;
+        changedGroups.add(group);
+      }
+    }
+    SumRules sumRules = new SumRules(layout, shared);
+    DeletionGuard guard = new DeletionGuard(client, options, sumRules, part);
+    if (!guard.findMissingGroups(changedGroups, assumesNewKeys).isEmpty()) {
+      stoppingGuard = guard;
+      throw new SinkException(SinkException.Kind.REJECTED, "hashes are missing", null);
+    }
+    for (int index = 0; index < selected.size(); index++) {
+      if (layout.isGrouped()) {
+        mergeChange(selectedGroups.get(index), selected.get(index), sumRules);
+      } else {
+        replaceValues(selectedGroups.get(index), selected.get(index));
+      }
+    }
+    guard.updateEntries(changedGroups);
+    for (Group group : changedGroups) {
+      // Unchanged fields are written too, in case another client has deleted the hash meanwhile.
+      part.setFields(group.key, layout.fields(), group.values);
+      if (layout.hasCounts()) {
+        part.setMetadata(layout.countsKey(), group.key, layout.joinCounts(group));
+      }
+    }
+  }
+
+  /** Plans to forget the groups, which a user has deleted on purpose. */
+  void planReleases(SharedState shared) throws SinkException {
+    new DeletionGuard(client, options, new SumRules(layout, shared), part)
+        .releaseGroups(listGroups());
+  }
+
+  /** Completes a failure of {@link #planChanges}, once its reads are known to be consistent. */
+  SinkException reportFailure(SinkException failure) {
+    return stoppingGuard == null ? failure : stoppingGuard.reportMissingGroups();
+  }
+
+  private void assignCounts(Group group, byte @Nullable [] text) {
+    List<byte[]> counts = RowLayout.splitCounts(text);
+    int fieldCount = layout.fields().size();
+    for (int column = fieldCount; column < group.values.length; column++) {
+      group.values[column] = Iterables.get(counts, column - fieldCount, null);
+    }
+  }
+
+  private List<Change> selectChanges(ChangeFilter changeFilter) throws SinkException {
+    Map<ByteString, ByteString> states =
+        Maps.transformValues(
+            groupsByKey,
+            group ->
+                group.filterState == null
+                    ? ByteString.EMPTY
+                    : ByteString.copyFrom(group.filterState));
+    ChangeFilter.Selection selection =
+        changeFilter.selectChanges(
+            client,
+            changes,
+            new ChangeFilter.KeyStates(
+                states, Maps.filterValues(groupsByKey, group -> group.isStaged).keySet()));
+    String statesKey = changeFilter.getStatesKey();
+    selection
+        .nextStates()
+        .forEach(
+            (key, state) -> {
+              Group group = addGroup(key);
+              group.filterState = state.toByteArray();
+              part.setMetadata(statesKey, group.key, group.filterState);
+            });
+    for (ByteString key : selection.movedKeys()) {
+      part.setMetadata(
+          PositionFilter.formatMovedKey(options.keySpace(), changeFilter.logId()),
+          key.toByteArray(),
+          new byte[0]);
+    }
+    return selection.changes();
+  }
+
+  private void replaceValues(Group group, Change change) {
+    if (change.isRetraction()) {
+      part.deleteKey(group.key);
+      Arrays.fill(group.values, null);
+      group.hasDelete = true;
+      group.revisedEntry = ListEntry.NONE;
+      return;
+    }
+    for (int column = 0; column < group.values.length; column++) {
+      assignValue(group, column, change.values().get(column));
+    }
+  }
+
+  private void mergeChange(Group group, Change change, SumRules sumRules) throws SinkException {
+    for (int column = 0; column < group.values.length; column++) {
+      byte[] stored = group.values[column];
+      byte[] value = change.values().get(column);
+      if (value != null) {
+        group.values[column] =
+            stored == null ? value : layout.mergers().get(column).mergeValue(stored, value);
+        if (group.values[column] == null) {
+          throw new SinkException(
+              SinkException.Kind.REJECTED,
+              "field %s of a key with the prefix %s has a value of another type"
+                  .formatted(
+                      Iterables.get(layout.fieldNames(), column, "of internal counts"),
+                      options.keySpace().prefix()),
+              null);
+        }
+      }
+    }
+    for (RowLayout.CountedSum sum : layout.sums()) {
+      byte[] value = group.values[sum.column()];
+      if (NumberText.isZero(value) && sumRules.hasOnlyNulls(group, sum)) {
+        assignValue(group, sum.column(), null);
+      } else if (value == null) {
+        group.values[sum.column()] = NumberText.formatInteger(0);
+      }
+    }
+  }
+
+  private void assignValue(Group group, int column, byte @Nullable [] value) {
+    if (value == null && group.values[column] != null) {
+      part.deleteField(group.key, layout.fields().get(column));
+      group.hasDelete = true;
+    }
+    group.values[column] = value;
+  }
+}

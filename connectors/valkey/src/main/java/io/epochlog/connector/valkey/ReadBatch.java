@@ -1,0 +1,114 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.epochlog.client.connector.SinkException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.CommandArguments;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Protocol;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** Commands that travel in one round trip. Their handlers run in order. */
+final class ReadBatch {
+  /** Takes a reply, which is a {@link JedisDataException} for an error. */
+  interface ReplyHandler {
+    void handleReply(@Nullable Object reply) throws SinkException;
+  }
+
+  private final Connection connection;
+  private final @Nullable CommitPart dependentPart;
+  private final List<ReplyHandler> handlers = new ArrayList<>();
+
+  /** {@code dependentPart} gets each read of fields, unless it is null. */
+  ReadBatch(Jedis client, @Nullable CommitPart dependentPart) {
+    connection = client.getConnection();
+    this.dependentPart = dependentPart;
+  }
+
+  /** Reads fields of one hash. A value is a byte array or null. */
+  void readFields(byte[] key, List<byte[]> fields, Consumer<List<?>> consumer) {
+    CommandArguments command = new CommandArguments(Protocol.Command.HMGET).add(key);
+    fields.forEach(command::add);
+    connection.sendCommand(command);
+    handlers.add(
+        reply -> {
+          List<?> values = requireList(reply);
+          if (dependentPart != null) {
+            dependentPart.requireValues(key, fields, values);
+          }
+          consumer.accept(values);
+        });
+  }
+
+  /** Reads each group's field of a hash that has one for each key. */
+  void readMetadata(
+      String hashKey, List<Group> groups, BiConsumer<Group, byte @Nullable []> consumer) {
+    for (List<Group> page : CommitPart.partitionFields(groups)) {
+      readFields(
+          hashKey.getBytes(UTF_8),
+          Lists.transform(page, group -> group.key),
+          values -> {
+            for (int index = 0; index < page.size(); index++) {
+              consumer.accept(page.get(index), (byte[]) values.get(index));
+            }
+          });
+    }
+  }
+
+  void readFieldNames(Group group) {
+    connection.sendCommand(Protocol.Command.HKEYS, group.key);
+    handlers.add(
+        reply ->
+            group.storedFieldNames =
+                requireList(reply).stream()
+                    .map(name -> new String((byte[]) name, UTF_8))
+                    .collect(Collectors.toSet()));
+  }
+
+  void handleReplies() throws SinkException {
+    handleReplies(connection.getMany(handlers.size()));
+  }
+
+  /**
+   * Is {@link #handleReplies} for reads that have followed {@link KeyLock#sendRequest}. Returns
+   * false, and drops the replies, unless the request was granted before them.
+   */
+  boolean handleRepliesIfGranted(BooleanSupplier isCurrent, KeyLock lock) throws SinkException {
+    List<Object> replies = connection.getMany(1 + handlers.size());
+    if (!lock.acceptReply(replies.getFirst()) || !isCurrent.getAsBoolean()) {
+      return false;
+    }
+    handleReplies(replies.subList(1, replies.size()));
+    return true;
+  }
+
+  private void handleReplies(List<Object> replies) throws SinkException {
+    for (int index = 0; index < handlers.size(); index++) {
+      handlers.get(index).handleReply(replies.get(index));
+    }
+  }
+
+  private static List<?> requireList(@Nullable Object reply) throws SinkException {
+    if (!(reply instanceof JedisDataException error)) {
+      return (List<?>) requireNonNull(reply);
+    }
+    if (!String.valueOf(error.getMessage()).startsWith("WRONGTYPE")) {
+      throw error;
+    }
+    throw new SinkException(
+        SinkException.Kind.REJECTED,
+        "cannot read a key of the sink as a hash: %s. SCAN with MATCH and TYPE finds a key of another type; delete or rename it"
+            .formatted(error.getMessage()),
+        error);
+  }
+}
