@@ -86,6 +86,10 @@ final class CoverageObserver implements Observer {
     ErrorCode code = response.getError().getCode();
     recordIf(code == ErrorCode.FENCED, Coverage.STALE_CALLER_FENCED);
     recordIf(response.getExchange().getSessionLost(), Coverage.EXCHANGE_SESSION_LOST);
+    recordIf(
+        response.getPollLog().getBlobsList().stream()
+            .anyMatch(blob -> blob.getLastIndex().getHasEarlierPages()),
+        Coverage.INDEX_PAGES_LOCATED);
     recordIf(request.hasReadBlob() && code == ErrorCode.NOT_FOUND, Coverage.MISSING_REPLICA_READ);
     recordIf(
         request.hasReadBlob()

@@ -82,6 +82,7 @@ final class LightSink {
         PollLogRequest.newBuilder()
             .setSinkTask(first.getKey())
             .setAfterEpoch(first.getValue().getEpoch())
+            .setReadsIndexPages(true)
             .setShared(true);
     client
         .getLoop()

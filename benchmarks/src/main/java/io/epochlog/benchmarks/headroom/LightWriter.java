@@ -71,10 +71,10 @@ final class LightWriter {
 
   private long computeSegmentsPerBlob(long maxBlobAgeMillis) {
     UploadOptions options = UploadOptions.DEFAULT;
-    return Math.min(
-        options.maxSegmentsPerBlob(),
-        Math.max(options.maxBlobAge().toMillis(), maxBlobAgeMillis)
-            / assignment.getJob().getCheckpointIntervalMs());
+    long intervalMillis = assignment.getJob().getCheckpointIntervalMs();
+    return maxBlobAgeMillis > options.maxBlobAge().toMillis()
+        ? maxBlobAgeMillis / intervalMillis
+        : Math.min(options.maxSegmentsPerBlob(), options.maxBlobAge().toMillis() / intervalMillis);
   }
 
   /** An aborted epoch's number is not used again, so it may lie before the start phase's. */

@@ -293,6 +293,7 @@ public final class AdminClient implements AutoCloseable {
                   Request.newBuilder()
                       .setLocateRows(
                           LocateRowsRequest.newBuilder()
+                              .setReadsIndexPages(true)
                               .setJobName(job.getName())
                               .setVnodes(VnodeRanges.toMessage(vnodes))
                               .setAfterEpoch(epoch)))

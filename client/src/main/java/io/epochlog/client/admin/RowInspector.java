@@ -1,5 +1,6 @@
 package io.epochlog.client.admin;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.client.blob.FrameRange;
 import io.epochlog.client.blob.SegmentRuns;
@@ -133,10 +134,7 @@ public final class RowInspector {
     List<EpochSegment> segments = new ArrayList<>();
     for (BlobLocation blob : blobs) {
       if (blob.hasLastIndex()) {
-        List<IndexLocation> locations = new ArrayList<>(List.of(blob.getLastIndex()));
-        readIndex(blob, blob.getLastIndex())
-            .ifPresent(index -> locations.addAll(index.getEarlierIndexesList()));
-        locations.stream()
+        listIndexes(blob, afterEpoch).stream()
             .map(
                 location ->
                     new EpochSegment(
@@ -147,6 +145,20 @@ public final class RowInspector {
     }
     segments.sort(LOG_ORDER);
     return segments;
+  }
+
+  /** Returns the indexes of the pages of {@code blob} that end after {@code afterEpoch}. */
+  private List<IndexLocation> listIndexes(BlobLocation blob, long afterEpoch) {
+    List<IndexLocation> locations = new ArrayList<>();
+    IndexLocation pageEnd = blob.getLastIndex();
+    while (pageEnd != null
+        && SegmentRuns.findEpoch(blob, pageEnd.getSegmentNumber()) > afterEpoch) {
+      SegmentIndex index = readIndex(blob, pageEnd).orElse(SegmentIndex.getDefaultInstance());
+      locations.add(pageEnd);
+      locations.addAll(index.getEarlierIndexesList());
+      pageEnd = Iterables.getLast(index.getEarlierPagesList(), null);
+    }
+    return locations;
   }
 
   private boolean visitSegment(

@@ -13,8 +13,8 @@ import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.SegmentRun;
 import io.netty.buffer.ByteBuf;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the segment indexes that one poll of the log refers to, a window of epochs at a time. A
- * blob is opened by reading its last index, which lists the earlier ones and may hold copies of
- * them. Confined to the reader loop.
+ * blob is opened by reading its last index, which lists the earlier ones of its page, may hold
+ * copies of them, and names the earlier pages. Those are opened in the same way. Confined to the
+ * reader loop.
  */
 final class SegmentFinder {
   private static final int BLOBS_OPENED_AT_ONCE = 16;
@@ -50,6 +51,9 @@ final class SegmentFinder {
     private final IndexLocation location;
     private @Nullable SegmentIndex index;
 
+    /** In the last listed segment of a page, the size of that page's kept copies. */
+    private long copiedBytes;
+
     private EpochSegment(BlobLocation blob, IndexLocation location) {
       this.epoch = SegmentRuns.findEpoch(blob, location.getSegmentNumber());
       this.blob = blob;
@@ -66,15 +70,24 @@ final class SegmentFinder {
    */
   record Window(List<EpochSegment> segments, long throughEpoch) {}
 
-  /** A blob with indexes above {@code afterEpoch}, none of them below {@code firstEpoch}. */
-  private record UnopenedBlob(EpochSegment lastSegment, long afterEpoch, long firstEpoch) {}
+  /**
+   * A blob, or one of its earlier pages, with indexes above {@code afterEpoch}. None of those is
+   * below {@code firstEpoch}.
+   */
+  private record UnopenedBlob(
+      EpochSegment lastSegment, long afterEpoch, long firstEpoch, boolean isEarlierPage) {
+    private static final Comparator<UnopenedBlob> LOG_ORDER =
+        Comparator.comparingLong(UnopenedBlob::firstEpoch)
+            .thenComparing(UnopenedBlob::lastSegment, EpochSegment.LOG_ORDER);
+  }
 
   private final FrameFetcher fetcher;
   private final ParsedIndexes parsedIndexes;
   private final String logId;
   private final long throughEpoch;
   private final Map<Long, StoredBlob> blobsById = new HashMap<>();
-  private final ArrayDeque<UnopenedBlob> unopenedBlobs;
+  private final PriorityQueue<UnopenedBlob> unopenedBlobs =
+      new PriorityQueue<>(UnopenedBlob.LOG_ORDER);
   private final PriorityQueue<EpochSegment> segments = new PriorityQueue<>(EpochSegment.LOG_ORDER);
   private long copiedBytes;
 
@@ -89,20 +102,24 @@ final class SegmentFinder {
     this.fetcher = fetcher;
     this.logId = logId;
     this.throughEpoch = response.getThroughEpoch();
-    List<UnopenedBlob> blobs = new ArrayList<>();
     for (BlobLocation blob : response.getBlobsList()) {
       blobsById.put(blob.getBlobId(), new StoredBlob(blob.getBlobId(), blob.getReplicasList()));
       long afterEpoch = position.getLowestEpoch(VnodeRanges.fromMessage(blob.getVnodes()));
-      EpochSegment lastSegment = new EpochSegment(blob, blob.getLastIndex());
-      if (blob.hasLastIndex() && lastSegment.epoch > afterEpoch) {
-        long firstEpoch = Math.max(afterEpoch + 1, findFirstEpoch(blob));
-        if (firstEpoch <= throughEpoch) {
-          blobs.add(new UnopenedBlob(lastSegment, afterEpoch, firstEpoch));
-        }
+      if (blob.hasLastIndex()) {
+        addUnopenedBlob(
+            new UnopenedBlob(
+                new EpochSegment(blob, blob.getLastIndex()),
+                afterEpoch,
+                Math.max(afterEpoch + 1, findFirstEpoch(blob)),
+                /* isEarlierPage= */ false));
       }
     }
-    blobs.sort(Comparator.comparingLong(UnopenedBlob::firstEpoch));
-    unopenedBlobs = new ArrayDeque<>(blobs);
+  }
+
+  private void addUnopenedBlob(UnopenedBlob blob) {
+    if (blob.lastSegment().epoch > blob.afterEpoch() && blob.firstEpoch() <= throughEpoch) {
+      unopenedBlobs.add(blob);
+    }
   }
 
   long getThroughEpoch() {
@@ -157,16 +174,18 @@ final class SegmentFinder {
         : opened;
   }
 
-  /** Copies of earlier indexes are kept up to {@code maxCopiedBytes} for all blobs of the poll. */
+  /** Copies of earlier indexes are kept up to {@code maxCopiedBytes} for all open pages. */
   private void listSegments(UnopenedBlob blob, long maxCopiedBytes, boolean keepsIndex) {
     EpochSegment lastSegment = blob.lastSegment();
     List<EpochSegment> candidates = new ArrayList<>(List.of(lastSegment));
     SegmentIndex lastIndex = lastSegment.getIndex();
     lastSegment.index = keepsIndex ? lastIndex.toBuilder().clearEarlierSegments().build() : null;
+    if (!blob.isEarlierPage()) {
+      addEarlierPages(blob, lastIndex);
+    }
     boolean keepsCopies =
         lastIndex.getEarlierSegmentsCount() == lastIndex.getEarlierIndexesCount()
             && copiedBytes + lastSegment.location.getLength() <= maxCopiedBytes;
-    copiedBytes += keepsCopies ? lastSegment.location.getLength() : 0;
     for (int position = 0; position < lastIndex.getEarlierIndexesCount(); position++) {
       EpochSegment segment =
           new EpochSegment(lastSegment.blob, lastIndex.getEarlierIndexes(position));
@@ -174,9 +193,25 @@ final class SegmentFinder {
           keepsCopies ? checkIndex(segment, lastIndex.getEarlierSegments(position)) : null;
       candidates.add(segment);
     }
-    candidates.stream()
-        .filter(segment -> segment.epoch > blob.afterEpoch() && segment.epoch <= throughEpoch)
-        .forEach(segments::add);
+    candidates.removeIf(
+        segment -> segment.epoch <= blob.afterEpoch() || segment.epoch > throughEpoch);
+    if (keepsCopies && !candidates.isEmpty()) {
+      Collections.max(candidates, EpochSegment.LOG_ORDER).copiedBytes =
+          lastSegment.location.getLength();
+      copiedBytes += lastSegment.location.getLength();
+    }
+    segments.addAll(candidates);
+  }
+
+  /** An outside engine's epoch can have several segments, so a page may share one with the next. */
+  private void addEarlierPages(UnopenedBlob blob, SegmentIndex lastIndex) {
+    long firstEpoch = blob.firstEpoch();
+    for (IndexLocation location : lastIndex.getEarlierPagesList()) {
+      EpochSegment pageEnd = new EpochSegment(blob.lastSegment().blob, location);
+      addUnopenedBlob(
+          new UnopenedBlob(pageEnd, blob.afterEpoch(), firstEpoch, /* isEarlierPage= */ true));
+      firstEpoch = Math.max(firstEpoch, pageEnd.epoch);
+    }
   }
 
   private CompletableFuture<Window> readWindow(long targetIndexBytes) {
@@ -187,6 +222,7 @@ final class SegmentFinder {
     while (!segments.isEmpty() && segments.element().epoch <= lastEpoch) {
       EpochSegment segment = segments.remove();
       window.add(segment);
+      copiedBytes -= segment.copiedBytes;
       if (segment.index == null) {
         unreadSegmentsByBlobId
             .computeIfAbsent(segment.blob.getBlobId(), id -> new ArrayList<>())

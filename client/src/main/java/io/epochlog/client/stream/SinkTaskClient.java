@@ -294,6 +294,7 @@ public final class SinkTaskClient {
             .setSinkTask(sinkTaskId)
             .setAfterEpoch(afterEpoch)
             .setSkippedEpoch(skippedEpoch)
+            .setReadsIndexPages(true)
             .setShared(shared);
     List<ObservedCheckpoint> observed =
         pollListener == null ? List.of() : checkpoints.listCheckpoints();

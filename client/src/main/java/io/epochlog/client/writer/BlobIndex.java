@@ -1,12 +1,14 @@
 package io.epochlog.client.writer;
 
+import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.SegmentIndex;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Collects a blob's segment indexes, so that the one that reaches the blob's segment limit can
- * carry them all. A sink task then reads one frame for a blob of small epochs; see
+ * Links the segment indexes of one blob, in pages. An index lists the earlier ones of its page, and
+ * the last one of each earlier page. The index that fills a page also carries copies of the others,
+ * so a sink task reads one frame for a page of small epochs; see
  * journal/decisions/finding-blocks.md.
  */
 final class BlobIndex {
@@ -15,28 +17,47 @@ final class BlobIndex {
    */
   static final int MAX_BYTES = 1 << 20;
 
-  private final int maxSegmentCount;
-  private final List<SegmentIndex> segments = new ArrayList<>();
-  private long byteCount;
-  private boolean finished;
+  private final int pageSize;
+  private final List<IndexLocation> earlierPages = new ArrayList<>();
+  private final List<IndexLocation> locations = new ArrayList<>();
+  private final List<SegmentIndex> copies = new ArrayList<>();
+  private long copiedBytes;
+  private boolean allowsPages;
 
-  BlobIndex(int maxSegmentCount) {
-    this.maxSegmentCount = maxSegmentCount;
+  BlobIndex(int pageSize) {
+    this.pageSize = pageSize;
   }
 
-  /** Records the blob's next index, and returns the earlier ones that it has to carry. */
-  List<SegmentIndex> addSegment(SegmentIndex segment) {
-    if (finished) {
-      return List.of();
+  /** Lets the blob have more than one page. */
+  void allowPages() {
+    allowsPages = true;
+  }
+
+  /** Returns whether the blob should take no further segment. */
+  boolean isFull() {
+    return !allowsPages && locations.size() >= pageSize;
+  }
+
+  /** Returns the blob's next index with its links. {@link #recordLocation} must follow. */
+  SegmentIndex linkIndex(SegmentIndex index) {
+    if (allowsPages && locations.size() >= pageSize) {
+      earlierPages.add(locations.get(locations.size() - 1));
+      locations.clear();
+      copiedBytes = 0;
     }
-    byteCount += segment.getSerializedSize();
-    if (byteCount <= MAX_BYTES && segments.size() + 1 < maxSegmentCount) {
-      segments.add(segment);
-      return List.of();
+    SegmentIndex.Builder linked =
+        index.toBuilder().addAllEarlierIndexes(locations).addAllEarlierPages(earlierPages);
+    copiedBytes += index.getSerializedSize();
+    if (copiedBytes <= MAX_BYTES && locations.size() + 1 < pageSize) {
+      copies.add(index);
+    } else {
+      linked.addAllEarlierSegments(copiedBytes <= MAX_BYTES ? copies : List.of());
+      copies.clear();
     }
-    List<SegmentIndex> earlierSegments = byteCount <= MAX_BYTES ? List.copyOf(segments) : List.of();
-    segments.clear();
-    finished = true;
-    return earlierSegments;
+    return linked.build();
+  }
+
+  void recordLocation(IndexLocation location) {
+    locations.add(location);
   }
 }

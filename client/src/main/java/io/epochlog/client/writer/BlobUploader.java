@@ -7,6 +7,7 @@ import io.epochlog.client.writer.SlowReplicaPolicy.Decision;
 import io.epochlog.client.writer.SlowReplicaPolicy.Rotate;
 import io.epochlog.client.writer.SlowReplicaPolicy.Switch;
 import io.epochlog.client.writer.SlowReplicaPolicy.Wait;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
@@ -76,6 +77,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private long policyDueNanos;
   private long maxBlobBytes;
   private Duration maxBlobAge;
+  private boolean allowsIndexPages;
   private long queuedBytes;
   private long inFlightBytes;
   private int failedSwitchCount;
@@ -160,7 +162,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     endOpenBlobIfDue();
   }
 
-  void setMaxBlobAge(Duration age) {
+  void setMaxBlobAge(Duration age, FeatureLevel level) {
+    allowsIndexPages =
+        age.compareTo(options.maxBlobAge()) > 0 && level.isAtLeast(FeatureLevel.V0_6);
     maxBlobAge = Comparators.max(age, options.maxBlobAge());
   }
 
@@ -254,9 +258,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   }
 
   private boolean isRotationDue(TargetBlob blob) {
-    return blob.expired
-        || blob.sentLength >= maxBlobBytes
-        || blob.indexes.size() >= options.maxSegmentsPerBlob();
+    return blob.expired || blob.sentLength >= maxBlobBytes || blob.blobIndex.isFull();
   }
 
   private void expireBlob(TargetBlob blob) {
@@ -285,6 +287,9 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
 
   private void sendAppend(TargetBlob blob) {
     if (blob.sentLength == 0) {
+      if (allowsIndexPages) {
+        blob.blobIndex.allowPages();
+      }
       loop.schedule(maxBlobAge, () -> expireBlob(blob));
       blob.rotationNanos = loop.getNanoTime() + drawRotationAgeNanos();
     }

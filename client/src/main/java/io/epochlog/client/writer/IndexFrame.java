@@ -13,6 +13,7 @@ import java.util.List;
 final class IndexFrame extends Frame {
   private final SegmentIndex summary;
   private final List<BlockFrame> blocks;
+  private boolean hasEarlierPages;
 
   /** Creates an index from {@code summary}, which has every field except locations. */
   IndexFrame(SegmentIndex summary, List<BlockFrame> blocks) {
@@ -33,16 +34,16 @@ final class IndexFrame extends Frame {
           .addBlockVnodeStarts(block.vnodes.start())
           .addBlockVnodeEnds(block.vnodes.end());
     }
-    index.addAllEarlierSegments(target.blobIndex.addSegment(index.build()));
-    index.addAllEarlierIndexes(target.indexes);
+    SegmentIndex linked = target.blobIndex.linkIndex(index.build());
+    hasEarlierPages = linked.getEarlierPagesCount() > 0;
     ByteBuffer frame =
-        Frames.createFrame(FrameType.SEGMENT_INDEX, ByteBuffer.wrap(index.build().toByteArray()));
-    target.indexes.add(createLocation(target.sentLength, frame.remaining()));
+        Frames.createFrame(FrameType.SEGMENT_INDEX, ByteBuffer.wrap(linked.toByteArray()));
+    target.blobIndex.recordLocation(createLocation(target.sentLength, frame.remaining()).build());
     return Unpooled.wrappedBuffer(frame);
   }
 
   IndexLocation getLocation() {
-    return createLocation(getOffset(), getLength());
+    return createLocation(getOffset(), getLength()).setHasEarlierPages(hasEarlierPages).build();
   }
 
   @Override
@@ -53,11 +54,10 @@ final class IndexFrame extends Frame {
   @Override
   void releaseBytes() {}
 
-  private IndexLocation createLocation(long offset, int length) {
+  private IndexLocation.Builder createLocation(long offset, int length) {
     return IndexLocation.newBuilder()
         .setSegmentNumber(segmentNumber)
         .setOffset(offset)
-        .setLength(length)
-        .build();
+        .setLength(length);
   }
 }

@@ -162,7 +162,7 @@ public final class SegmentWriter implements AutoCloseable {
 
   /** Sets the age at which later blobs end, if it exceeds {@link UploadOptions#maxBlobAge}. */
   void setMaxBlobAge(Duration age) {
-    uploader.setMaxBlobAge(age);
+    uploader.setMaxBlobAge(age, plan.featureLevel());
   }
 
   /** Returns why uploads wait, or an empty string. */

@@ -2,9 +2,7 @@ package io.epochlog.client.writer;
 
 import io.epochlog.core.id.BlobId;
 import io.epochlog.rpc.proto.BlobPlacement;
-import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.Replica;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 
@@ -29,7 +27,6 @@ final class TargetBlob {
   /** By replica index, whether the replica has refused an append for lack of room. */
   final boolean[] resendScheduled;
 
-  final List<IndexLocation> indexes = new ArrayList<>();
   final BlobIndex blobIndex;
   long sentLength;
   int inFlightAppendCount;

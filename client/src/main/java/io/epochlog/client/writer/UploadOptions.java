@@ -14,7 +14,8 @@ import java.time.Duration;
  *     the append is large
  * @param maxBlobBytes a blob is rotated at this size
  * @param maxBlobAge or this long after its first append, unless the coordinator allows longer
- * @param maxSegmentsPerBlob or after this many segment indexes
+ * @param maxSegmentsPerBlob or after this many segment indexes. A blob that the coordinator allows
+ *     to be older has pages of this many instead.
  */
 public record UploadOptions(
     int appendBytes,

@@ -3,6 +3,7 @@ package io.epochlog.client.writer;
 import static io.epochlog.client.writer.WriterFixture.getBlobIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.rpc.proto.IndexLocation;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SegmentIndex;
 import io.epochlog.rpc.proto.SegmentReport;
@@ -72,7 +73,38 @@ class BlobRotationTest {
     SegmentIndex large =
         SegmentIndex.newBuilder().setLogId("x".repeat(BlobIndex.MAX_BYTES / 2)).build();
 
-    assertThat(List.of(large, large, large)).flatMap(blobIndex::addSegment).isEmpty();
+    for (int count = 0; count < 3; count++) {
+      assertThat(blobIndex.linkIndex(large).getEarlierSegmentsList()).isEmpty();
+      blobIndex.recordLocation(IndexLocation.getDefaultInstance());
+    }
+  }
+
+  @Test
+  void startsIndexPagesInABlobThatMayBeOlder() {
+    try (WriterFixture fixture = createFixture(4, 1 << 20, 2)) {
+      fixture.coordinator.updateWriters(response -> response.setMaxBlobAgeMs(60_000));
+      fixture.runForMillis(10);
+      List<IndexLocation> locations = new ArrayList<>();
+      SegmentIndex lastIndex = SegmentIndex.getDefaultInstance();
+      for (int epoch = 0; epoch < 6; epoch++) {
+        fixture.appendRow(0, 10);
+        SegmentReport report = fixture.completeCheckpoint();
+        assertThat(report.getClosedBlobIdsList()).isEmpty();
+        locations.add(report.getExtents(0).getIndex());
+        lastIndex = fixture.blobNodes.readIndex(report);
+      }
+
+      assertThat(locations)
+          .map(IndexLocation::getHasEarlierPages)
+          .containsExactly(false, false, true, true, true, true);
+      assertThat(lastIndex.getEarlierPagesList())
+          .map(IndexLocation::getOffset)
+          .containsExactly(locations.get(1).getOffset(), locations.get(3).getOffset());
+      assertThat(lastIndex.getEarlierIndexesList())
+          .map(IndexLocation::getOffset)
+          .containsExactly(locations.get(4).getOffset());
+      assertThat(lastIndex.getEarlierSegmentsCount()).isOne();
+    }
   }
 
   @Test

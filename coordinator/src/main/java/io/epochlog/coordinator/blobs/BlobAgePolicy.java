@@ -2,6 +2,7 @@ package io.epochlog.coordinator.blobs;
 
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.core.feature.FeatureLevel;
 import java.time.Duration;
 
 /**
@@ -16,10 +17,9 @@ final class BlobAgePolicy {
   /** The age that a writer uses by itself. */
   private static final Duration MIN_AGE = Duration.ofSeconds(30);
 
-  /** Below {@link #MAX_SEGMENTS_PER_BLOB} at the default checkpoint interval. */
   private static final Duration MAX_AGE = Duration.ofSeconds(250);
 
-  /** A writer closes a blob after this many checkpoints, whatever its age. */
+  /** A writer closes a blob after this many checkpoints, unless it may use index pages. */
   private static final int MAX_SEGMENTS_PER_BLOB = 256;
 
   /** A writer rotates after the first checkpoint beyond this part of the age. */
@@ -30,33 +30,36 @@ final class BlobAgePolicy {
 
   private final ClusterState state;
   private final long maxBlobCount;
-  private final Duration accumulatingAge;
-  private final Duration fullOutageAge;
+  private final long accumulatingCount;
+  private final long writerCount;
 
   BlobAgePolicy(ClusterState state, long maxBlobCount) {
     this.state = state;
     this.maxBlobCount = maxBlobCount;
-    long writerCount = 0;
-    long accumulatingCount = 0;
-    for (LogState log : state.getLogs()) {
-      writerCount += log.countWriters();
-      accumulatingCount += isAccumulating(log) ? log.countWriters() : 0;
-    }
-    accumulatingAge = computeAge(accumulatingCount);
-    fullOutageAge = computeAge(writerCount);
+    writerCount = state.getLogs().stream().mapToLong(LogState::countWriters).sum();
+    accumulatingCount =
+        state.getLogs().stream()
+            .filter(this::isAccumulating)
+            .mapToLong(LogState::countWriters)
+            .sum();
   }
 
   Duration getMaxAge(LogState log) {
-    return isAccumulating(log) ? accumulatingAge : MIN_AGE;
+    return isAccumulating(log) ? computeAge(log, accumulatingCount) : MIN_AGE;
   }
 
   /** Returns the blobs that {@code log} closes by age each second while every sink is down. */
   double estimateBlobsPerSecond(LogState log) {
-    double ageMillis =
-        Math.min(
-            ROTATION_FRACTION * fullOutageAge.toMillis(),
-            (double) MAX_SEGMENTS_PER_BLOB * log.getSpec().getCheckpointIntervalMs());
+    Duration age = computeAge(log, writerCount);
+    double ageMillis = ROTATION_FRACTION * age.toMillis();
+    if (age.equals(MIN_AGE) || !state.getFeatureLevel().isAtLeast(FeatureLevel.V0_6)) {
+      ageMillis = Math.min(ageMillis, (double) getPageMillis(log));
+    }
     return log.countWriters() * 1e3 / Math.max(1, ageMillis);
+  }
+
+  private static long getPageMillis(LogState log) {
+    return MAX_SEGMENTS_PER_BLOB * log.getSpec().getCheckpointIntervalMs();
   }
 
   private boolean isAccumulating(LogState log) {
@@ -64,11 +67,11 @@ final class BlobAgePolicy {
         > MAX_STEADY_BLOBS_PER_WRITER * log.countWriters();
   }
 
-  private Duration computeAge(long writerCount) {
+  /** Any age above {@link #MIN_AGE} lets a writer exceed {@link #MAX_SEGMENTS_PER_BLOB}. */
+  private Duration computeAge(LogState log, long closingWriterCount) {
+    long seconds = TARGET_OUTAGE.toSeconds() * closingWriterCount / Math.max(1, maxBlobCount);
+    boolean needsPages = log.getSpec().hasSource() && seconds * 1_000 > getPageMillis(log);
     return Duration.ofSeconds(
-        Math.clamp(
-            TARGET_OUTAGE.toSeconds() * writerCount / Math.max(1, maxBlobCount),
-            MIN_AGE.toSeconds(),
-            MAX_AGE.toSeconds()));
+        Math.clamp(seconds, MIN_AGE.toSeconds() + (needsPages ? 1 : 0), MAX_AGE.toSeconds()));
   }
 }

@@ -527,6 +527,8 @@ public final class Leader {
     return request.hasAfterBlobId()
         ? locator.listBlobs(request.getAfterBlobId())
         : locator.locateBlobs(
-            VnodeRanges.fromMessage(request.getVnodes()), new Epoch(request.getAfterEpoch()));
+            VnodeRanges.fromMessage(request.getVnodes()),
+            new Epoch(request.getAfterEpoch()),
+            request.getReadsIndexPages());
   }
 }

@@ -2,7 +2,6 @@ package io.epochlog.coordinator.read;
 
 import static io.epochlog.coordinator.state.Refusals.createError;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.plan.PlannedSinkTask;
@@ -16,7 +15,6 @@ import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
-import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BlobLocation;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -124,6 +122,7 @@ public final class LogLocator {
                   .setLastReadableEpoch(lastReadableEpoch)
                   .addAllOrderBarrierEpochs(OrderBarriers.listBarriers(log))
                   .setMinSequenceSum(OrderBarriers.computeMinSequenceSum(log, state));
+          checkIndexPages(response, poll.getReadsIndexPages());
           sinkTasks.forEach(
               sinkTask ->
                   response.putGenerationsByFirstVnode(
@@ -191,11 +190,24 @@ public final class LogLocator {
   /**
    * Returns the first blobs with committed rows of {@code vnodes} in epochs above {@code after}.
    */
-  public PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after) {
-    return locateBlobs(List.of(vnodes), after, Long.MAX_VALUE).build();
+  public PollLogResponse locateBlobs(VnodeRange vnodes, Epoch after, boolean readsIndexPages) {
+    PollLogResponse.Builder response = locateBlobs(List.of(vnodes), after, Long.MAX_VALUE);
+    checkIndexPages(response, readsIndexPages);
+    return response.build();
   }
 
-  /** {@code ranges} are in ascending order. */
+  /** A client of release 0.5.0 would skip the rows of all pages but the last. */
+  private void checkIndexPages(PollLogResponse.Builder response, boolean readsIndexPages) {
+    if (!readsIndexPages
+        && response.getBlobsList().stream()
+            .anyMatch(blob -> blob.getLastIndex().getHasEarlierPages())) {
+      throw createError(
+          ErrorCode.FAILED_PRECONDITION,
+          "the backlog of job %s has blobs with index pages, which this client cannot read; upgrade it to 0.6.0 or later",
+          log.getSpec().getName());
+    }
+  }
+
   private PollLogResponse.Builder locateBlobs(
       List<VnodeRange> ranges, Epoch after, long lastReadableEpoch) {
     LogBlobs blobs = term.getState().getBlobs().getLogBlobs(log);
@@ -212,11 +224,7 @@ public final class LogLocator {
             .setThroughEpoch(through)
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch);
-    VnodeRange vnodes = new VnodeRange(ranges.getFirst().start(), ranges.getLast().end());
-    for (BlobRecord blob : blobs.findBlobs(vnodes, after, new Epoch(through))) {
-      if (!Iterables.any(ranges, VnodeRanges.fromMessage(blob.getVnodes())::overlaps)) {
-        continue;
-      }
+    for (BlobRecord blob : blobs.findBlobs(ranges, after, new Epoch(through))) {
       response.addBlobs(createLocation(blob));
     }
     return response;

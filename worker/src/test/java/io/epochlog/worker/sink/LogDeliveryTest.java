@@ -11,9 +11,24 @@ import io.epochlog.testing.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogDeliveryTest extends SinkTaskFixture {
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, false", "3, true", "7, true"})
+  void deliversEveryPageOfABlob(int indexesPerPage, boolean copiesIndexes) {
+    log.indexesPerPage = indexesPerPage;
+    log.copiesIndexes = copiesIndexes;
+    log.commitEpochs(20, 1);
+
+    startSinkTask();
+    assertDeliveredWithin(5);
+    log.commitEpochs(9, 1);
+
+    assertDeliveredWithin(5);
+  }
+
   @Test
   void readsNoEarlierIndexThatTheLastOneCarries() {
     log.copiesIndexes = true;

@@ -46,6 +46,7 @@ final class ScriptedLog {
     final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     final List<IndexLocation> indexes = new ArrayList<>();
     final List<SegmentIndex> segments = new ArrayList<>();
+    final List<IndexLocation> pages = new ArrayList<>();
     long lastEpoch;
   }
 
@@ -57,6 +58,7 @@ final class ScriptedLog {
   boolean absoluteSequences = true;
   boolean zeroPadding;
   boolean copiesIndexes;
+  int indexesPerPage = Integer.MAX_VALUE;
 
   /** If positive, the padding, which is the key, has this many values. */
   int keyCount;
@@ -165,6 +167,12 @@ final class ScriptedLog {
   private void appendIndex(SegmentIndex.Builder index) {
     Blob blob = selectBlob();
     SegmentIndex copy = index.build();
+    if (blob.indexes.size() == indexesPerPage) {
+      blob.pages.add(blob.indexes.getLast());
+      blob.indexes.clear();
+      blob.segments.clear();
+    }
+    index.addAllEarlierPages(blob.pages);
     index.addAllEarlierSegments(copiesIndexes ? blob.segments : List.of());
     blob.segments.add(copy);
     indexEditor.accept(index.addAllEarlierIndexes(blob.indexes));

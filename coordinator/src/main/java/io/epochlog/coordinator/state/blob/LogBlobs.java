@@ -1,11 +1,14 @@
 package io.epochlog.coordinator.state.blob;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.TreeMultiset;
 import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,7 +17,10 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The blobs of one log, ordered so that no query's work depends on the size of the backlog. */
+/**
+ * The blobs of one log, ordered so that no query's work depends on the size of the backlog, or on
+ * the number of writers.
+ */
 public final class LogBlobs {
   private record Key(long lastEpoch, long blobId) implements Comparable<Key> {
     @Override
@@ -26,6 +32,12 @@ public final class LogBlobs {
   }
 
   private final NavigableMap<Key, BlobRecord> blobs = new TreeMap<>();
+
+  /** The same blobs, by the vnodes of their writers. */
+  private final NavigableMap<VnodeRange, NavigableMap<Key, BlobRecord>> blobsByVnodes =
+      new TreeMap<>(Comparator.comparingInt(VnodeRange::start).thenComparingInt(VnodeRange::end));
+
+  private final TreeMultiset<Integer> vnodeRangeSizes = TreeMultiset.create();
   private final SortedSet<Long> openBlobIds = new TreeSet<>();
 
   /** An upper bound of the last epoch minus the first epoch of any blob. */
@@ -54,22 +66,29 @@ public final class LogBlobs {
         .map(Map.Entry::getValue);
   }
 
-  /** Returns the blobs with frames of {@code vnodes} in an epoch of (after, through]. */
-  public List<BlobRecord> findBlobs(VnodeRange vnodes, Epoch after, Epoch through) {
-    List<BlobRecord> found = new ArrayList<>();
-    if (after.compareTo(through) >= 0) {
-      return found;
+  /**
+   * Returns the blobs with frames of {@code ranges} in an epoch of (after, through], oldest first.
+   */
+  public Collection<BlobRecord> findBlobs(List<VnodeRange> ranges, Epoch after, Epoch through) {
+    NavigableMap<Key, BlobRecord> found = new TreeMap<>();
+    if (after.compareTo(through) >= 0 || blobs.isEmpty()) {
+      return found.values();
     }
-    for (BlobRecord blob :
-        blobs
-            .subMap(createKeyAfter(after.value()), createKeyAfter(through.value() + maxEpochSpan))
-            .values()) {
-      if (blob.getFirstEpoch() <= through.value()
-          && vnodes.overlaps(VnodeRanges.fromMessage(blob.getVnodes()))) {
-        found.add(blob);
-      }
+    Key fromKey = createKeyAfter(after.value());
+    Key toKey = createKeyAfter(through.value() + maxEpochSpan);
+    for (VnodeRange range : ranges) {
+      int minStart = Math.max(0, range.start() - vnodeRangeSizes.elementSet().last());
+      blobsByVnodes
+          .subMap(new VnodeRange(minStart, minStart), new VnodeRange(range.end(), range.end()))
+          .forEach(
+              (vnodes, candidates) -> {
+                if (vnodes.overlaps(range)) {
+                  found.putAll(candidates.subMap(fromKey, toKey));
+                }
+              });
     }
-    return found;
+    found.values().removeIf(blob -> blob.getFirstEpoch() > through.value());
+    return found.values();
   }
 
   /** Returns a view of the blobs with no committed epoch above {@code epoch}, oldest first. */
@@ -89,22 +108,42 @@ public final class LogBlobs {
   }
 
   void removeBlob(BlobRecord blob) {
-    blobs.remove(new Key(blob.getLastEpoch(), blob.getBlobId()));
+    removeFromIndexes(blob);
     openBlobIds.remove(blob.getBlobId());
-    storedBytes -= blob.getCommittedLength();
   }
 
   /** Replaces a record with one of the same blob that is equally open or closed. */
   void replaceBlob(BlobRecord previous, BlobRecord next) {
-    blobs.remove(new Key(previous.getLastEpoch(), previous.getBlobId()));
-    storedBytes -= previous.getCommittedLength();
+    removeFromIndexes(previous);
     indexBlob(next);
   }
 
   private void indexBlob(BlobRecord blob) {
-    blobs.put(new Key(blob.getLastEpoch(), blob.getBlobId()), blob);
+    Key key = new Key(blob.getLastEpoch(), blob.getBlobId());
+    blobs.put(key, blob);
+    blobsByVnodes
+        .computeIfAbsent(
+            VnodeRanges.fromMessage(blob.getVnodes()),
+            vnodes -> {
+              vnodeRangeSizes.add(vnodes.getSize());
+              return new TreeMap<>();
+            })
+        .put(key, blob);
     storedBytes += blob.getCommittedLength();
     maxEpochSpan = Math.max(maxEpochSpan, blob.getLastEpoch() - blob.getFirstEpoch());
+  }
+
+  private void removeFromIndexes(BlobRecord blob) {
+    Key key = new Key(blob.getLastEpoch(), blob.getBlobId());
+    blobs.remove(key);
+    storedBytes -= blob.getCommittedLength();
+    VnodeRange vnodes = VnodeRanges.fromMessage(blob.getVnodes());
+    NavigableMap<Key, BlobRecord> sameVnodes = requireNonNull(blobsByVnodes.get(vnodes));
+    sameVnodes.remove(key);
+    if (sameVnodes.isEmpty()) {
+      blobsByVnodes.remove(vnodes);
+      vnodeRangeSizes.remove(vnodes.getSize());
+    }
   }
 
   private static Key createKeyAfter(long epoch) {
