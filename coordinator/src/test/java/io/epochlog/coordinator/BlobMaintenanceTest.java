@@ -397,6 +397,19 @@ class BlobMaintenanceTest {
   }
 
   @Test
+  void movesNoReplicaOfABlobThatEverySinkHasCommitted() {
+    Stream.concat(holders.stream(), Stream.of(spareNodeId)).forEach(this::echoInventoryToken);
+    coordinator.startDelivery();
+    coordinator.commitBlob(100);
+    coordinator.getHeartbeat(holders.getFirst()).setUsedBytes(1L << 40);
+
+    coordinator.runFor(Duration.ofSeconds(20));
+
+    assertThat(coordinator.getState().getBlobs().findBlob(blob.getBlobId())).isNotNull();
+    assertThat(coordinator.getBlobReply(spareNodeId).getRepairsList()).isEmpty();
+  }
+
+  @Test
   void keepsACopyWhileTheOutcomeOfItsReplacementIsUnknown() {
     Stream.concat(holders.stream(), Stream.of(spareNodeId)).forEach(this::echoInventoryToken);
     // The balancer moves the replica of the fuller node.

@@ -119,7 +119,7 @@ class MetadataBudgetTest {
         .getJobBuilder()
         .setRetentionMs(Duration.ofHours(36).toMillis());
 
-    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 32.0 MiB");
+    assertThatThrownBy(() -> coordinator.call(submission)).hasMessageContaining("needs 31.9 MiB");
   }
 
   @Test

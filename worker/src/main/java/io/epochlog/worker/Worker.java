@@ -44,6 +44,7 @@ public final class Worker {
   private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final WorkerIdentity identity;
   private final GuardedLoop controlLoop;
   private final GuardedLoop writeLoop;
   private final WriterHost writers;
@@ -54,7 +55,7 @@ public final class Worker {
 
   private Worker(
       NodeRuntime runtime, NodeConfig config, ConnectorRegistry connectors, WorkerOptions options) {
-    WorkerIdentity identity =
+    identity =
         WorkerIdentity.newBuilder()
             .setNodeId(config.nodeId().value())
             .setIncarnation(runtime.createRandom().nextLong())
@@ -81,17 +82,10 @@ public final class Worker {
         };
     SegmentSchedule segments = new SegmentSchedule();
     BiFunction<Endpoint, CoordinatorCaller, WriterHost> hostFactory =
-        (endpoint, client) ->
+        (endpoint, caller) ->
             new WriterHost(
                 runtime,
-                new WriterContext(
-                    endpoint,
-                    client,
-                    identity,
-                    runtime.createRandom(),
-                    options.buffers(),
-                    options.uploads(),
-                    this::handleFailure),
+                createWriterContext(runtime, endpoint, caller, options),
                 connectors,
                 options,
                 segments);
@@ -137,6 +131,18 @@ public final class Worker {
                 .cluster()
                 .coordinators()
                 .forEach(node -> writeEndpoint.connect(node.rpcAddress())));
+  }
+
+  private WriterContext createWriterContext(
+      NodeRuntime runtime, Endpoint endpoint, CoordinatorCaller caller, WorkerOptions options) {
+    return new WriterContext(
+        endpoint,
+        caller,
+        identity,
+        runtime.createRandom(),
+        options.buffers(),
+        options.uploads(),
+        this::handleFailure);
   }
 
   private static PollAssignmentsRequest createRegistration(

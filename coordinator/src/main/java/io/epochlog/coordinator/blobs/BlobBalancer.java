@@ -3,17 +3,23 @@ package io.epochlog.coordinator.blobs;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.SetMultimap;
 import io.epochlog.coordinator.proto.BlobRecord;
+import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.blob.BlobTable;
+import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.VnodeRanges;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Moves replicas from fuller nodes to emptier ones. A blob needs space on three nodes, so the free
@@ -26,6 +32,9 @@ import java.util.Objects;
 final class BlobBalancer {
   private static final int BLOBS_PER_SWEEP = 500;
   private static final int MAX_TARGET_COUNT = 4;
+
+  /** A backlog is draining if it will be gone in this many periods, by default 5 minutes. */
+  private static final int MAX_DRAINING_PERIOD_COUNT = 60;
 
   /** A replica moves if its node's free fraction is below this multiple of the target's. */
   private static final double MAX_FREE_RATIO = 0.9;
@@ -64,6 +73,8 @@ final class BlobBalancer {
   private Map<String, Range<Long>> currentFreeBytes = new HashMap<>();
 
   private Map<String, Range<Long>> previousFreeBytes = new HashMap<>();
+  private Map<LogState, Long> backlogBytesByLog = Map.of();
+  private Set<LogState> drainingLogs = Set.of();
   private long lastSweptBlobId;
 
   /** Newer blobs are likely to be deleted soon, so moving them would be wasted. */
@@ -109,10 +120,39 @@ final class BlobBalancer {
     previousFreeBytes = currentFreeBytes;
     currentFreeBytes = new HashMap<>();
     formerNodeIds.keySet().removeIf(blobs::isDeleted);
+    findDrainingLogs();
     firstRecentBlobId = sampledNextBlobId;
     for (BlobRecord blob : blobs.getBlobsAfter(sampledNextBlobId - 1)) {
       sampledNextBlobId = blob.getBlobId() + 1;
     }
+  }
+
+  private void findDrainingLogs() {
+    Map<LogState, Long> previousBytes = backlogBytesByLog;
+    backlogBytesByLog = Maps.toMap(term.getState().getLogs(), LogState::getBacklogBytes);
+    drainingLogs =
+        Maps.filterEntries(
+                backlogBytesByLog,
+                log ->
+                    (previousBytes.getOrDefault(log.getKey(), 0L) - log.getValue())
+                            * MAX_DRAINING_PERIOD_COUNT
+                        > log.getValue())
+            .keySet();
+  }
+
+  /**
+   * Returns whether every sink has the rows of {@code blob} or will soon, and no long retention
+   * keeps them.
+   */
+  private boolean isDeletedSoon(BlobRecord blob) {
+    LogState log = term.getState().findLog(blob.getLogId());
+    if (log == null || log.getSinks().isEmpty() || Retention.exceedsDefault(log.getSpec())) {
+      return false;
+    }
+    VnodeRange vnodes = VnodeRanges.fromMessage(blob.getVnodes());
+    return drainingLogs.contains(log)
+        || log.getSinks().stream()
+            .allMatch(sink -> sink.getTruncatedEpoch(vnodes).value() >= blob.getLastEpoch());
   }
 
   private Projection projectNode(StorageNode node) {
@@ -139,7 +179,9 @@ final class BlobBalancer {
               .sorted(Comparator.comparingDouble(source -> source.getFreeFractionAsSource(0)))
               .toList();
       for (Projection source : fullestFirst) {
-        if (blob.getBlobId() < firstRecentBlobId && repairer.canMoveBlob(blob)) {
+        if (blob.getBlobId() < firstRecentBlobId
+            && !isDeletedSoon(blob)
+            && repairer.canMoveBlob(blob)) {
           moveReplica(
               blob,
               source,

@@ -30,8 +30,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Owns the leader's components and advances them on each tick. */
 final class ClusterController {
@@ -40,6 +42,9 @@ final class ClusterController {
    * coordinator an fsync. They wait up to as long again for an open checkpoint.
    */
   private static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(250);
+
+  /** Many jobs leave no gap between checkpoints, and a larger entry would delay some of them. */
+  private static final int MAX_BACKGROUND_BYTES = 256 << 10;
 
   private static final Duration MAX_ANNOUNCED_BARRIER_DELAY = Duration.ofSeconds(1);
 
@@ -62,7 +67,9 @@ final class ClusterController {
   private UsableNodes usableNodes = new UsableNodes(List.of(), List.of());
   private boolean isAnnouncementScheduled;
   private boolean initializing;
-  private boolean tickDeferred;
+
+  /** When the next barrier of any job was due at the last tick, if that was soon. */
+  private OptionalLong nextBarrierNanos = OptionalLong.empty();
 
   ClusterController(Term term) {
     this.term = term;
@@ -76,26 +83,25 @@ final class ClusterController {
     term.setAssignmentListener(this::announceAssignments);
   }
 
-  /**
-   * Runs {@link #advanceState}, or leaves it to the next tick if it would delay a checkpoint: its
-   * work and the polls that it answers grow with the cluster.
-   */
   void handleTick() {
-    tickDeferred =
-        !tickDeferred
-            && jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isSegmentEnding());
-    if (tickDeferred) {
-      advanceReadBudget();
-    } else {
-      advanceState(/* isForced= */ false);
-    }
+    advanceState(/* isForced= */ false);
   }
 
   /**
-   * Compares what is running with the replicated state and the live nodes, and acts on the rest.
+   * Acts on a command at once. If there are too many jobs to check in each tick, it only starts the
+   * new ones, and the ticks find the other changes.
    */
   void advanceState() {
-    advanceState(/* isForced= */ true);
+    if (PollTimeouts.getBudgetUpdateInterval(jobsByLogId.size())
+            .compareTo(term.getOptions().tickInterval())
+        <= 0) {
+      advanceState(/* isForced= */ true);
+    } else if (term.getState().getFeatureLevel().canRunJobs()) {
+      workers.updateWorkers();
+      term.getState().getLogs().stream()
+          .filter(log -> !jobsByLogId.containsKey(log.getId()))
+          .forEach(log -> getJob(log).handleTick(Duration.ZERO));
+    }
   }
 
   /** Unless {@code isForced}, the work that grows with the cluster runs only when it is due. */
@@ -113,15 +119,20 @@ final class ClusterController {
       lastStorageUpdateActiveNanos = term.getActiveNanos();
       blobs.advanceState();
       if (isForced
-          || !term.shouldBatchCheckpoints()
           || term.hasElapsed(
-              lastBudgetUpdateActiveNanos, timeouts.getJobCheckInterval(jobsByLogId.size()))) {
+              lastBudgetUpdateActiveNanos,
+              PollTimeouts.getBudgetUpdateInterval(jobsByLogId.size()))) {
         lastBudgetUpdateActiveNanos = term.getActiveNanos();
         term.updateActorCounts();
         blobs.getDisks().updateBudget(this::getJob);
       }
     }
     advanceJobs(isForced);
+    long delayNanos = getNanosUntilBarrier();
+    nextBarrierNanos =
+        delayNanos > MAX_ANNOUNCED_BARRIER_DELAY.toNanos()
+            ? OptionalLong.empty()
+            : OptionalLong.of(term.getLoop().getNanoTime() + delayNanos);
     defaultReadBudget.advanceState();
     assignmentPolls.releaseExpired();
     flushBackgroundCommands();
@@ -150,21 +161,12 @@ final class ClusterController {
         .execute(
             () -> {
               if (!term.isStopped()) {
-                advanceState();
+                advanceState(/* isForced= */ true);
               }
             });
   }
 
-  private void advanceReadBudget() {
-    jobsByLogId.values().forEach(job -> job.getReadBudget().advanceState());
-    defaultReadBudget.advanceState();
-  }
-
-  /** Many jobs leave no gap between checkpoints, and a large entry would delay some of them. */
   private Duration getBackgroundInterval() {
-    if (term.shouldBatchCheckpoints()) {
-      return Duration.ZERO;
-    }
     boolean checkpointOpen =
         jobsByLogId.values().stream().anyMatch(job -> job.getWriters().isCheckpointOpen());
     return BACKGROUND_INTERVAL.multipliedBy(checkpointOpen ? 2 : 1);
@@ -172,7 +174,8 @@ final class ClusterController {
 
   private void flushBackgroundCommands() {
     if (backgroundCommands.hasWaitingCommands()
-        && term.hasElapsed(lastFlushActiveNanos, getBackgroundInterval())) {
+        && (backgroundCommands.getWaitingBytes() > MAX_BACKGROUND_BYTES
+            || term.hasElapsed(lastFlushActiveNanos, getBackgroundInterval()))) {
       lastFlushActiveNanos = term.getActiveNanos();
       backgroundCommands.flushCommands();
     }
@@ -231,9 +234,11 @@ final class ClusterController {
     if (blobs.getNodes().isLastUnknownNode(heartbeat.getNode().getNodeId())) {
       advanceSoon();
     }
-    Duration delay = Duration.ofNanos(getNanosUntilBarrier());
+    long nowNanos = term.getLoop().getNanoTime();
     return blobs.recordHeartbeat(heartbeat).toBuilder()
-        .setNextBarrierInMs(delay.compareTo(MAX_ANNOUNCED_BARRIER_DELAY) > 0 ? 0 : delay.toMillis())
+        .setNextBarrierInMs(
+            Math.max(
+                0, TimeUnit.NANOSECONDS.toMillis(nextBarrierNanos.orElse(nowNanos) - nowNanos)))
         .setMinHeartbeatIntervalMs(
             term.getOptions()
                 .pollTimeouts()

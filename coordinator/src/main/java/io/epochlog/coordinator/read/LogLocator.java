@@ -22,9 +22,12 @@ import io.epochlog.rpc.proto.ObservedCheckpoint;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollLogResponse;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Tells sink tasks where the committed rows of one log are. It never mentions an open epoch. */
 public final class LogLocator {
@@ -40,6 +43,10 @@ public final class LogLocator {
   private final LogState log;
   private final BlobNodeRegistry blobNodes;
   private final LongPolls polls;
+
+  /** While a checkpoint is announced, because the polls of several workers name each blob. */
+  private @Nullable Map<Long, BlobLocation> announcedLocationsByBlobId;
+
   private long firstTailEpoch;
   private long firstCurrentEpoch;
 
@@ -93,7 +100,9 @@ public final class LogLocator {
 
   /** Wakes the sink tasks that wait for a new epoch. */
   public void announceCheckpoint() {
+    announcedLocationsByBlobId = new HashMap<>();
     polls.releaseAll();
+    announcedLocationsByBlobId = null;
   }
 
   /** Fails the waiting polls. */
@@ -225,7 +234,11 @@ public final class LogLocator {
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch);
     for (BlobRecord blob : blobs.findBlobs(ranges, after, new Epoch(through))) {
-      response.addBlobs(createLocation(blob));
+      response.addBlobs(
+          announcedLocationsByBlobId == null
+              ? createLocation(blob)
+              : announcedLocationsByBlobId.computeIfAbsent(
+                  blob.getBlobId(), _ -> createLocation(blob)));
     }
     return response;
   }
@@ -243,7 +256,7 @@ public final class LogLocator {
     return response.build();
   }
 
-  private BlobLocation.Builder createLocation(BlobRecord blob) {
+  private BlobLocation createLocation(BlobRecord blob) {
     BlobLocation.Builder location =
         BlobLocation.newBuilder()
             .setBlobId(blob.getBlobId())
@@ -252,6 +265,6 @@ public final class LogLocator {
             .setVnodes(blob.getVnodes())
             .setCommittedLength(blob.getCommittedLength())
             .addAllSegmentRuns(blob.getSegmentRunsList());
-    return blob.hasLastIndex() ? location.setLastIndex(blob.getLastIndex()) : location;
+    return (blob.hasLastIndex() ? location.setLastIndex(blob.getLastIndex()) : location).build();
   }
 }

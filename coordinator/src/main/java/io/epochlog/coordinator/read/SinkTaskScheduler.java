@@ -343,17 +343,10 @@ final class SinkTaskScheduler {
     return planner.spreadSinkTasks(sinkTasks, movable::contains, loads);
   }
 
-  /**
-   * A trial plan would delay the first checkpoint of a large cluster's new leader. Among many jobs,
-   * it is computed only if it could be applied now.
-   */
+  /** A trial plan reads every vnode, so it is computed only if it could be applied now. */
   private boolean mayReplan(
       List<SinkTaskSession> sessions, SinkTaskPlanner planner, SinkSpec spec) {
-    if (term.getOptions().pollTimeouts().isLargeGroup(term.getActorCounts().sinkTaskCount())
-        && !term.hasElapsed(0, REPLAN_DELAY)) {
-      return false;
-    }
-    if (needsSpread || !term.shouldBatchCheckpoints()) {
+    if (needsSpread) {
       return true;
     }
     return term.getActiveNanos() >= replanActiveNanos

@@ -1,5 +1,6 @@
 package io.epochlog.coordinator.state;
 
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.proto.PackedCheckpoints;
@@ -8,12 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Consecutive checkpoints of a {@link CheckpointHistory}, at about 12 bytes each.
+ * Consecutive checkpoints of a {@link CheckpointHistory}, at 4 to 20 bytes each.
  *
  * @param firstIndex the number of checkpoints that the history received before these
- * @param bytes a serialized {@link PackedCheckpoints}
+ * @param bytes a serialized {@link PackedCheckpoints} in its compressed form
  */
 record CheckpointChunk(long firstIndex, long lastEpoch, ByteString bytes) {
+  private static final int COMPRESSION_LEVEL = 1;
+
   /** Packs at least one record. */
   static CheckpointChunk packRecords(long firstIndex, List<CheckpointRecord> records) {
     PackedCheckpoints.Builder packed = PackedCheckpoints.newBuilder();
@@ -33,17 +36,29 @@ record CheckpointChunk(long firstIndex, long lastEpoch, ByteString bytes) {
           .addDigests(record.getDigest());
       previous = record;
     }
-    return new CheckpointChunk(firstIndex, previous.getEpoch(), packed.build().toByteString());
+    ByteString compressed =
+        ByteString.copyFrom(Zstd.compress(packed.build().toByteArray(), COMPRESSION_LEVEL));
+    return new CheckpointChunk(
+        firstIndex,
+        previous.getEpoch(),
+        PackedCheckpoints.newBuilder().setCompressed(compressed).build().toByteString());
   }
 
-  static List<CheckpointRecord> unpackRecords(ByteString bytes) {
-    PackedCheckpoints packed;
+  /** Parses a chunk of any feature level, and returns its uncompressed form. */
+  static PackedCheckpoints parseChunk(ByteString bytes) {
     try {
-      packed = PackedCheckpoints.parseFrom(bytes);
+      PackedCheckpoints packed = PackedCheckpoints.parseFrom(bytes);
+      return packed.getCompressed().isEmpty()
+          ? packed
+          : PackedCheckpoints.parseFrom(Zstd.decompress(packed.getCompressed().toByteArray()));
     } catch (InvalidProtocolBufferException malformed) {
       throw new IllegalStateException(
           "a checkpoint chunk of " + bytes.size() + " bytes is malformed", malformed);
     }
+  }
+
+  static List<CheckpointRecord> unpackRecords(ByteString bytes) {
+    PackedCheckpoints packed = parseChunk(bytes);
     List<CheckpointRecord> records = new ArrayList<>(packed.getEpochDeltasCount());
     CheckpointRecord.Builder record = CheckpointRecord.newBuilder();
     for (int index = 0; index < packed.getEpochDeltasCount(); index++) {

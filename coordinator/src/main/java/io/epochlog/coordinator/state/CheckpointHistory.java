@@ -27,6 +27,7 @@ public final class CheckpointHistory {
   public static final int CAPACITY = 10_000;
 
   private static final int EPOCHS_PER_CHUNK = 64;
+  private static final int CHUNK_OVERHEAD_BYTES = 96;
 
   private final List<CheckpointChunk> chunks = new ArrayList<>();
   private final List<CheckpointRecord> recentRecords = new ArrayList<>();
@@ -35,11 +36,12 @@ public final class CheckpointHistory {
   private long firstIndex;
 
   private long firstRecentIndex;
+  private long chunkBytes;
 
   CheckpointHistory(LogRecord stored) {
     for (ByteString bytes : stored.getPackedHistoryList()) {
       List<CheckpointRecord> records = unpackRecords(bytes);
-      chunks.add(new CheckpointChunk(firstRecentIndex, records.getLast().getEpoch(), bytes));
+      addChunk(packRecords(firstRecentIndex, records));
       firstRecentIndex += records.size();
     }
     stored.getHistoryList().forEach(this::addRecord);
@@ -50,6 +52,15 @@ public final class CheckpointHistory {
     LogRecord.Builder record = LogRecord.newBuilder().addAllHistory(recentRecords);
     for (CheckpointChunk chunk : chunks) {
       record.addPackedHistory(removeEvictedRecords(chunk).bytes());
+    }
+    return record.build();
+  }
+
+  /** Converts the result of {@link #toRecord} to the format of feature levels 0.4 and 0.5. */
+  static LogRecord decompressHistory(LogRecord compressed) {
+    LogRecord.Builder record = compressed.toBuilder().clearPackedHistory();
+    for (ByteString bytes : compressed.getPackedHistoryList()) {
+      record.addPackedHistory(CheckpointChunk.parseChunk(bytes).toByteString());
     }
     return record.build();
   }
@@ -129,6 +140,16 @@ public final class CheckpointHistory {
     return (int) (getEndIndex() - firstIndex);
   }
 
+  /** Returns the heap of the chunks. Snapshots share them with the state. */
+  long estimatePackedBytes() {
+    return chunkBytes + (long) chunks.size() * CHUNK_OVERHEAD_BYTES;
+  }
+
+  private void addChunk(CheckpointChunk chunk) {
+    chunks.add(chunk);
+    chunkBytes += chunk.bytes().size();
+  }
+
   void addRecord(CheckpointRecord checkpoint) {
     recentRecords.add(checkpoint);
     while (getChunkNumber(recentRecords.getFirst()) < getChunkNumber(checkpoint) - 1) {
@@ -138,13 +159,13 @@ public final class CheckpointHistory {
               CheckpointHistory::getChunkNumber,
               getChunkNumber(recentRecords.getFirst()));
       List<CheckpointRecord> oldest = recentRecords.subList(0, count);
-      chunks.add(packRecords(firstRecentIndex, oldest));
+      addChunk(packRecords(firstRecentIndex, oldest));
       firstRecentIndex += count;
       oldest.clear();
     }
     firstIndex = Math.max(firstIndex, getEndIndex() - CAPACITY);
     if (chunks.size() > 1 && chunks.get(1).firstIndex() <= firstIndex) {
-      chunks.removeFirst();
+      chunkBytes -= chunks.removeFirst().bytes().size();
     }
   }
 
@@ -156,7 +177,9 @@ public final class CheckpointHistory {
       CheckpointChunk chunk = chunks.get(chunkIndex);
       List<CheckpointRecord> records = unpackRecords(chunk.bytes());
       setCompletionTime(records, completion);
-      chunks.set(chunkIndex, packRecords(chunk.firstIndex(), records));
+      CheckpointChunk completed = packRecords(chunk.firstIndex(), records);
+      chunks.set(chunkIndex, completed);
+      chunkBytes += completed.bytes().size() - chunk.bytes().size();
     }
   }
 

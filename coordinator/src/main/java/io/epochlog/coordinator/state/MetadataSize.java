@@ -19,8 +19,11 @@ public final class MetadataSize {
   private static final int BYTES_PER_VNODE = 24;
   private static final int BYTES_PER_SINK_VNODE = 96;
 
-  /** A packed checkpoint has 12 to 25 bytes. Snapshots share it with the state. */
-  private static final int BYTES_PER_CHECKPOINT = 26;
+  /** Reserved for each checkpoint of a history. One that outgrows this counts as it is. */
+  private static final int BYTES_PER_CHECKPOINT = 9;
+
+  /** An outside engine's checkpoint also has a digest. */
+  private static final int BYTES_PER_EXTERNAL_CHECKPOINT = 20;
 
   private static final int BYTES_PER_ACTOR = 512;
   private static final int BYTES_PER_SPLIT = 130;
@@ -59,7 +62,7 @@ public final class MetadataSize {
         + submission.getSinksList().stream()
             .mapToLong(sink -> estimateSinkBytes(job, sink.getSpec()))
             .sum()
-        + (long) CheckpointHistory.CAPACITY * BYTES_PER_CHECKPOINT
+        + estimateHistoryBytes(job)
         + estimateSplitBytes(submission.getSplitIdsList());
   }
 
@@ -69,8 +72,8 @@ public final class MetadataSize {
     boolean running = !log.hasInputEnded();
     long byteCount =
         estimateFixedBytes(job)
-            + (long) (running ? CheckpointHistory.CAPACITY : log.getHistory().getRecordCount())
-                * BYTES_PER_CHECKPOINT
+            + Math.max(
+                log.getHistory().estimatePackedBytes(), running ? estimateHistoryBytes(job) : 0)
             + (long) log.getSplits().getSplitCount()
                 * (running ? BYTES_PER_RUNNING_SPLIT : BYTES_PER_SPLIT)
             + log.getSplits().getContentBytes() * SPLIT_COPY_COUNT
@@ -102,6 +105,11 @@ public final class MetadataSize {
             0,
             estimateRetentionSnapshotBytes(updated)
                 - estimateRetentionSnapshotBytes(log.getSpec()));
+  }
+
+  private static long estimateHistoryBytes(JobSpec job) {
+    return (long) CheckpointHistory.CAPACITY
+        * (job.hasSource() ? BYTES_PER_CHECKPOINT : BYTES_PER_EXTERNAL_CHECKPOINT);
   }
 
   private static long estimateFixedBytes(JobSpec job) {

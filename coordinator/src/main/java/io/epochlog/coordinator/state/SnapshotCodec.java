@@ -22,7 +22,11 @@ final class SnapshotCodec {
     /** Concatenated protobuf messages parse as their merge. */
     ByteString serializeRecord(FeatureLevel level) throws IOException {
       return level.isAtLeast(FeatureLevel.V0_4)
-          ? withoutHistory.concat(history.toByteString())
+          ? withoutHistory.concat(
+              (level.isAtLeast(FeatureLevel.V0_6)
+                      ? history
+                      : CheckpointHistory.decompressHistory(history))
+                  .toByteString())
           : CheckpointHistory.unpackHistory(history).toBuilder()
               .mergeFrom(withoutHistory)
               .build()

@@ -40,8 +40,8 @@ public final class CommandQueue {
           .build()
           .toByteString();
 
-  /** Lets the checkpoints of jobs with the same barrier time share a log entry. */
-  private static final Duration CHECKPOINT_LINGER = Duration.ofMillis(8);
+  /** The least time between entries of checkpoints, so that those of many jobs share one. */
+  private static final long CHECKPOINT_SPACING_NANOS = Duration.ofMillis(8).toNanos();
 
   private record Submission(
       Command command, ByteString encoded, CompletableFuture<CommandResult> result) {}
@@ -52,6 +52,8 @@ public final class CommandQueue {
   private int inFlightCount;
   private boolean flushRequested;
   private boolean isLingering;
+  private long lastCheckpointFlushNanos;
+  private long waitingBytes;
 
   /** Creates an empty queue with one entry in flight. */
   public CommandQueue(Term term) {
@@ -64,6 +66,7 @@ public final class CommandQueue {
   public CommandQueue(Term term, int maxInFlightCount) {
     this.term = term;
     this.maxInFlightCount = maxInFlightCount;
+    lastCheckpointFlushNanos = term.getLoop().getNanoTime() - CHECKPOINT_SPACING_NANOS;
   }
 
   /**
@@ -94,19 +97,26 @@ public final class CommandQueue {
         addSubmission(
             Command.newBuilder().setCommitCheckpoint(checkpoint).build(),
             encodeField(Command.COMMIT_CHECKPOINT_FIELD_NUMBER, encoded));
-    if (!term.shouldBatchCheckpoints()) {
-      flushCommands();
+    long delayNanos =
+        lastCheckpointFlushNanos + CHECKPOINT_SPACING_NANOS - term.getLoop().getNanoTime();
+    if (delayNanos <= 0) {
+      flushCheckpoints();
     } else if (!isLingering) {
       isLingering = true;
       term.getLoop()
           .schedule(
-              CHECKPOINT_LINGER,
+              Duration.ofNanos(delayNanos),
               () -> {
                 isLingering = false;
-                flushCommands();
+                flushCheckpoints();
               });
     }
     return result;
+  }
+
+  private void flushCheckpoints() {
+    lastCheckpointFlushNanos = term.getLoop().getNanoTime();
+    flushCommands();
   }
 
   /** Like {@link #submitCommand}, but waits for the next {@link #flushCommands}. */
@@ -126,6 +136,7 @@ public final class CommandQueue {
               ErrorCode.OVERLOADED, "%d commands are waiting for replication", waiting.size()));
     } else {
       waiting.add(new Submission(command, encoded, result));
+      waitingBytes += encoded.size();
     }
     return result;
   }
@@ -133,6 +144,11 @@ public final class CommandQueue {
   /** Returns whether a command has not been passed to the log yet. */
   public boolean hasWaitingCommands() {
     return !waiting.isEmpty();
+  }
+
+  /** Returns the size of the commands that have not been passed to the log yet. */
+  public long getWaitingBytes() {
+    return waitingBytes;
   }
 
   /** Replicates the waiting commands, as soon as another entry may be in flight. */
@@ -148,6 +164,7 @@ public final class CommandQueue {
         // A command that may exceed the log's limit must not fail others.
         && (batch.isEmpty() || waiting.element().encoded().size() < MAX_BATCH_BYTES)) {
       Submission next = waiting.remove();
+      waitingBytes -= next.encoded().size();
       batch.add(next);
       encoded = encoded.concat(encodeField(CommandBatch.COMMANDS_FIELD_NUMBER, next.encoded()));
     }

@@ -68,7 +68,7 @@ public final class MetadataBudget {
     require(
         jobBytes + blobBytes + addedBytes <= limitBytes,
         ErrorCode.FAILED_PRECONDITION,
-        "the coordinators have %s for metadata: %d jobs take %s, blobs %s, and this change needs %s; drop finished jobs, use fewer vnodes, or %s",
+        "the coordinators have %s for metadata: %d jobs take %s, blobs %s, and this change needs %s; drop finished jobs, give small jobs 'vnodes: 256', or %s",
         formatByteSize(limitBytes),
         state.getLogs().size(),
         formatByteSize(jobBytes),

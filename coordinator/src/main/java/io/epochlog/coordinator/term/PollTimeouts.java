@@ -66,6 +66,11 @@ public record PollTimeouts(Duration periodPerCaller) {
     return getBlobHeartbeatInterval(Math.max(nodeCount, jobCount)).dividedBy(3);
   }
 
+  /** Returns the least time between two divisions of the disks, each of which reads every job. */
+  public static Duration getBudgetUpdateInterval(int jobCount) {
+    return Comparators.min(MAX_JOB_CHECK_INTERVAL, Duration.ofMillis(jobCount));
+  }
+
   /** Returns the time between two complete checks of a job while no event concerns it. */
   public Duration getJobCheckInterval(int jobCount) {
     return Comparators.min(

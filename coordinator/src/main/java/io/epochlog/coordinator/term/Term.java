@@ -48,7 +48,7 @@ public final class Term {
   private final Logger eventLogger;
   private final NodeHealth health = new NodeHealth(this::getActiveNanos, this::recordEvent);
   private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
-  private final CommandQueue sharedCommands = new CommandQueue(this, SHARED_ENTRIES_IN_FLIGHT);
+  private final CommandQueue sharedCommands;
   private long lastTickNanos;
   private long activeNanos;
   private final Multiset<String> assignmentChangesByNodeId = HashMultiset.create();
@@ -73,6 +73,7 @@ public final class Term {
     this.options = options;
     this.stateMachine = stateMachine;
     this.eventLogger = eventLogger;
+    sharedCommands = new CommandQueue(this, SHARED_ENTRIES_IN_FLIGHT);
     actorCounts = ActorCounts.countActors(stateMachine.getState());
     lastTickNanos = loop.getNanoTime();
     // A random origin keeps a worker from mistaking another term's version for this one's.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,12 +43,37 @@ class CheckpointHistoryTest {
         assertThat(stored).isEqualTo(history.toRecord());
         restored =
             new CheckpointHistory(
-                random.nextBoolean() ? stored : CheckpointHistory.unpackHistory(stored));
+                switch (random.nextInt(3)) {
+                  case 0 -> stored;
+                  case 1 -> CheckpointHistory.decompressHistory(stored);
+                  default -> CheckpointHistory.unpackHistory(stored);
+                });
         checkRecordsAfter(random.nextLong(epoch + 2));
         checkRecordsAfter(Math.max(0, model.firstKey() - random.nextInt(3)));
       }
     }
     assertThat(history.toRecord().getSerializedSize()).isLessThan(CheckpointHistory.CAPACITY * 24);
+  }
+
+  @Test
+  void keepsTheHistoryOfASmallJobWithinItsReservation() {
+    Random values = new Random(1);
+    for (long epoch = 1; epoch <= 2 * CheckpointHistory.CAPACITY; epoch++) {
+      long dueAtMillis = 1_800_000_000_000L + epoch * 1_000;
+      long rowCount = 80L + values.nextInt(40);
+      history.addRecord(
+          CheckpointRecord.newBuilder()
+              .setEpoch(epoch)
+              .setGeneration(1)
+              .setDueAtMs(dueAtMillis)
+              .setCompletedAtMs(dueAtMillis + 10 + values.nextInt(30))
+              .setRowCount(rowCount)
+              .setStoredBytes(rowCount * 75 + values.nextInt(500))
+              .build());
+    }
+
+    assertThat(history.getRecordsAfter(new Epoch(0))).hasSize(CheckpointHistory.CAPACITY);
+    assertThat(history.estimatePackedBytes()).isLessThan(9L * CheckpointHistory.CAPACITY);
   }
 
   private void addRecord(CheckpointRecord record) {

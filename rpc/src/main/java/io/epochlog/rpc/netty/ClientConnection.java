@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of a connection. It pings a silent peer and closes if that goes unanswered, so
- * that the next call replaces a half-open connection.
+ * that the next call replaces a half-open connection. It also closes once it has long been unused,
+ * because blobs move on to other nodes.
  */
 final class ClientConnection extends Connection {
   /** What Netty puts before a system error, such as "Connection refused". */
@@ -45,6 +46,9 @@ final class ClientConnection extends Connection {
 
   private static final int PONG_TICKS = 6;
 
+  /** Ten minutes by default. A writer uses each standby's connections well within that time. */
+  private static final int MAX_UNUSED_TICKS = 1_200;
+
   private final String address;
   private final Consumer<ClientConnection> onClosed;
   private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
@@ -57,6 +61,7 @@ final class ClientConnection extends Connection {
   private boolean calledSinceRead;
   private int silentTicks;
   private int unsentTicks;
+  private int unusedTicks;
 
   /** The ticks since an unanswered ping, or -1. */
   private int pingTicks = -1;
@@ -106,6 +111,10 @@ final class ClientConnection extends Connection {
       warmUp = starter.get();
     }
     return warmUp;
+  }
+
+  void recordUse() {
+    unusedTicks = 0;
   }
 
   boolean hasSentPayload() {
@@ -188,7 +197,9 @@ final class ClientConnection extends Connection {
   void checkLiveness() {
     silentTicks++;
     unsentTicks++;
-    if (!isEstablished()) {
+    if (++unusedTicks > MAX_UNUSED_TICKS && openCalls.isEmpty()) {
+      close(new IOException("the connection is no longer used"));
+    } else if (!isEstablished()) {
       if (silentTicks > HANDSHAKE_TICKS) {
         closeAsSilent();
       }

@@ -272,6 +272,7 @@ final class NettyEndpoint implements Endpoint {
   private ClientConnection getOrOpenConnection(String address) {
     ClientConnection existing = clients.get(address);
     if (existing != null) {
+      existing.recordUse();
       return existing;
     }
     ClientConnection connection =

@@ -95,24 +95,31 @@ public final class SinkTaskReporter {
    * Reports a member that waits for the response: in the next task, or after the request in flight.
    */
   void reportNow(Member member) {
-    addChange(member, 0);
+    addChange(member, 0, 0);
   }
 
-  /** Reports a member as soon as all have a change, or after a short delay. */
+  /**
+   * Reports a member as soon as all have a change, or after a short delay. Where the coordinator
+   * asks for fewer reports, several commits share one, as they would share a log entry anyway.
+   */
   public void reportSoon(Member member) {
-    // Where the coordinator asks for fewer reports, sink tasks that commit at different times share
-    // one
-    // too.
-    addChange(member, Math.max(LINGER_NANOS, intervalNanos - minIntervalNanos));
+    long addedNanos = intervalNanos - minIntervalNanos;
+    long minDelayNanos = fullReportNanos + addedNanos / 2 - loop.getNanoTime();
+    addChange(member, Math.max(0, minDelayNanos), Math.max(LINGER_NANOS, addedNanos));
   }
 
-  private void addChange(Member member, long delayNanos) {
+  /** {@code completeDelayNanos} applies once every member has a change. */
+  private void addChange(Member member, long completeDelayNanos, long delayNanos) {
     if (members.contains(member)) {
       long nowNanos = loop.getNanoTime();
       long remainingNanos =
           changedMembers.isEmpty() ? delayNanos : Math.min(delayNanos, changeDueNanos - nowNanos);
       changedMembers.add(member);
-      changeDueNanos = nowNanos + (changedMembers.size() == members.size() ? 0 : remainingNanos);
+      changeDueNanos =
+          nowNanos
+              + (changedMembers.size() == members.size()
+                  ? Math.min(completeDelayNanos, remainingNanos)
+                  : remainingNanos);
       scheduleRequest();
     }
   }
