@@ -8,6 +8,7 @@ import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.fetch.TransactionOutcomes;
 import io.epochlog.connector.kafka.source.gap.CleanupConfig;
 import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.Locale;
  * @param deleteRetentionMillis used if the brokers do not reveal {@code delete.retention.ms}
  * @param consumerGroup gets the checkpointed offsets, unless it is empty
  * @param topicCount the topics that share the job's memory
+ * @param storesUnconfirmedOffset whether the feature level lets an offset have that field
  * @param state what commands have stored beside the user's options
  */
 public record KafkaOptions(
@@ -48,6 +50,7 @@ public record KafkaOptions(
     String consumerGroup,
     int topicCount,
     TransactionOutcomes transactionOutcomes,
+    boolean storesUnconfirmedOffset,
     TopicState state) {
   static final String PARTITIONS = "partitions";
   static final String KEY_ORDER_CHECK = "key_order_check";
@@ -121,6 +124,7 @@ public record KafkaOptions(
         options.getString("consumer_group", ""),
         (int) options.getLong(TOPIC_COUNT, 1),
         TransactionOutcomes.parse(options),
+        options.getFeatureLevel().isAtLeast(FeatureLevel.V0_6),
         state);
   }
 

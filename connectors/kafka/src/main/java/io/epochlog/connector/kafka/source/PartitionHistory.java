@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * and it ignores those that follow.
  */
 public final class PartitionHistory {
+  /** The unconfirmed offset of a partition without such records. */
+  public static final long ALL_CONFIRMED = Long.MAX_VALUE;
+
   private static final byte FORMAT_VERSION = 4;
 
   /** The size of release 0.3.0's sample of record keys. */
@@ -36,10 +39,14 @@ public final class PartitionHistory {
   private static final PlacementClaim VOID_CLAIM =
       new PlacementClaim(-1, PlacementRules.ALL, /* isAgreed= */ false, /* isPartial= */ false);
 
+  /** Precedes the later fields of a partition without a prefix. No job is without a topic. */
+  private static final OrderedPrefix VOID_PREFIX = new OrderedPrefix(List.of(), List.of(), 0);
+
   private final FieldHistory fields = new FieldHistory();
   private int formerPartitionerMask;
   private boolean isBehind;
   private long endOffsetSum;
+  private long unconfirmedOffset = ALL_CONFIRMED;
   private @Nullable PlacementClaim claim;
   private List<OpenTransaction> openTransactions = new ArrayList<>();
   private @Nullable OrderedPrefix orderedPrefix;
@@ -77,6 +84,8 @@ public final class PartitionHistory {
         fields.getSnapshotVersions().readVersions(input);
       }
       orderedPrefix = input.isAtEnd() ? null : OrderedPrefix.readPrefix(input);
+      orderedPrefix = VOID_PREFIX.equals(orderedPrefix) ? null : orderedPrefix;
+      unconfirmedOffset = input.isAtEnd() ? ALL_CONFIRMED : input.readInt64();
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "a Kafka offset of format version " + FORMAT_VERSION + " is truncated", e);
@@ -91,8 +100,12 @@ public final class PartitionHistory {
   /** Returns the split's offset, which contains {@code offset}. */
   ByteString addPrefix(ByteString offset) {
     SnapshotVersions versions = fields.getSnapshotVersions();
+    boolean isUnconfirmed = unconfirmedOffset != ALL_CONFIRMED;
     boolean hasExtension =
-        !openTransactions.isEmpty() || !versions.isEmpty() || orderedPrefix != null;
+        !openTransactions.isEmpty()
+            || !versions.isEmpty()
+            || orderedPrefix != null
+            || isUnconfirmed;
     boolean hasSuffix = isBehind || claim != null || hasExtension;
     if (fields.isEmpty() && !hasSuffix) {
       return offset;
@@ -128,8 +141,11 @@ public final class PartitionHistory {
         }
         versions.writeVersions(output);
       }
-      if (orderedPrefix != null) {
-        orderedPrefix.writePrefix(output);
+      if (orderedPrefix != null || isUnconfirmed) {
+        Objects.requireNonNullElse(orderedPrefix, VOID_PREFIX).writePrefix(output);
+      }
+      if (isUnconfirmed) {
+        output.writeInt64NoTag(unconfirmedOffset);
       }
       output.flush();
     } catch (IOException e) {
@@ -179,7 +195,7 @@ public final class PartitionHistory {
   }
 
   /**
-   * Returns the sum of the topic's high watermarks after the last saved record was fetched, and
+   * Returns the sum of the topic's high watermarks after the last confirmed record was written, and
    * before any partition increase, or 0. It is saved only with a claim.
    */
   long getEndOffsetSum() {
@@ -188,6 +204,21 @@ public final class PartitionHistory {
 
   void setEndOffsetSum(long sum) {
     endOffsetSum = sum;
+  }
+
+  /**
+   * Returns the offset from which the saved records may follow a partition increase, or {@link
+   * #ALL_CONFIRMED}.
+   */
+  public long getUnconfirmedOffset() {
+    return unconfirmedOffset;
+  }
+
+  /** Returns whether that changes the prefix. */
+  boolean setUnconfirmedOffset(long offset) {
+    boolean isChanged = offset != unconfirmedOffset;
+    unconfirmedOffset = offset;
+    return isChanged;
   }
 
   /** One partition stores the prefix of all of the job's topics. */

@@ -12,6 +12,7 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
 import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
+import io.epochlog.connector.kafka.source.keyorder.UnconfirmedKeys;
 import io.epochlog.core.feature.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,10 +29,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Resolves an update that raises {@code partitions}.
  *
- * <p>{@link TopicGuard} stops the job before any record that follows the increase. So every saved
- * record precedes every record that the increase has moved, and an order barrier at the saved
- * offsets is right. Nothing orders the unread records of two partitions: a check of key order stops
- * at a key that is in both.
+ * <p>Every confirmed record precedes every record that the increase has moved. So an order barrier
+ * at the saved offsets is right unless an unconfirmed saved record has the key of an unread one in
+ * another partition. Nothing orders the unread records of two partitions: a check of key order
+ * stops at a key that is in both.
  */
 final class PartitionIncrease {
   private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
@@ -63,7 +64,9 @@ final class PartitionIncrease {
     storeLargeColumns(unread.getLargeColumns());
     storeMinVersions();
     boolean hasStopped = !hasReadNewPartition();
-    boolean mayHideMove = mayHideMove();
+    // The source's check refuses the update, so only the next one prints the keys.
+    boolean printsKeys = options.keyOrderCheck() != KafkaOptions.KeyOrderCheck.SOURCE;
+    boolean mayHideMove = findUnconfirmedConflict(printsKeys).isPresent() || mayHideMove();
     boolean keepsSourceCheck =
         options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE
             && resolveSourceCheck(unread, mayHideMove);
@@ -127,6 +130,43 @@ final class PartitionIncrease {
     return false;
   }
 
+  private Optional<String> findUnconfirmedConflict(boolean printsKeys) throws IOException {
+    int partitionCount = options.getPartitionCount();
+    Optional<String> conflict =
+        new UnconfirmedKeys(
+                options,
+                current.schema(),
+                listConfirmedOffsets(partitionCount),
+                Lists.transform(
+                    options.state().getPositions(current.splits(), partitionCount),
+                    PartitionPosition::offset))
+            .findConflict(printsKeys ? UpdateResolver::printMovedKey : _ -> {});
+    conflict.ifPresent(
+        cause ->
+            NOTICES.info(
+                "A record of topic {} was saved during the partition increase, and may be newer than an unread record of its key: {}.",
+                options.topic(),
+                cause));
+    return conflict;
+  }
+
+  /** Returns by partition the end of the saved records that are known to precede the increase. */
+  private List<Long> listConfirmedOffsets(int partitionCount) {
+    List<Long> offsets =
+        new ArrayList<>(
+            Lists.transform(
+                options.state().getPositions(current.splits(), partitionCount),
+                PartitionPosition::offset));
+    for (Split split : current.splits()) {
+      int partition = Integer.parseInt(split.id());
+      if (partition < partitionCount) {
+        long unconfirmedOffset = new PartitionHistory(split.offset()).getUnconfirmedOffset();
+        offsets.set(partition, Math.min(offsets.get(partition), unconfirmedOffset));
+      }
+    }
+    return offsets;
+  }
+
   /** Returns whether the job has passed the increase, as it does if no sink needs key order. */
   private boolean hasReadNewPartition() {
     return current.splits().stream()
@@ -137,12 +177,12 @@ final class PartitionIncrease {
   }
 
   /**
-   * Returns whether an unread record may be older than its key's saved row from another partition.
-   * The high watermarks that followed the newest saved record are at or above every saved offset,
+   * Returns whether an unread record may be older than its key's confirmed row from another
+   * partition. The high watermarks of the last confirmation are at or above every confirmed offset,
    * so equal sums show that all older records are saved.
    */
   private boolean mayHideMove() throws IOException {
-    if (getMeasuredEndSum() <= sumOffsets(current.splits())) {
+    if (getMeasuredEndSum() <= sumConfirmedOffsets()) {
       return false;
     }
     if (stored.keyOrderCheck() != KafkaOptions.KeyOrderCheck.SOURCE
@@ -160,10 +200,13 @@ final class PartitionIncrease {
    * read the high watermarks. It does that only while it has no end, and a sink checks key order.
    */
   private boolean hasUnmeasuredLag() throws IOException {
-    long savedSum = sumOffsets(current.splits());
+    long startSum =
+        stored.state().getPositions(List.of(), stored.getPartitionCount()).stream()
+            .mapToLong(PartitionPosition::offset)
+            .sum();
     if (!new TopicGuard(stored, current.requirements(), current.schema()).needsKeyOrder()
         || !stored.canMoveKeys(current.schema())
-        || savedSum <= Math.max(sumOffsets(List.of()), getMeasuredEndSum())) {
+        || sumConfirmedOffsets() <= Math.max(startSum, getMeasuredEndSum())) {
       return false;
     }
     List<Long> ends =
@@ -179,10 +222,10 @@ final class PartitionIncrease {
         .reduce(0, Math::max);
   }
 
-  /** Sums the former partitions. One that {@code splits} lack is at its start. */
-  private long sumOffsets(List<Split> splits) {
-    return stored.state().getPositions(splits, stored.getPartitionCount()).stream()
-        .mapToLong(PartitionPosition::offset)
+  /** Sums the former partitions. */
+  private long sumConfirmedOffsets() {
+    return listConfirmedOffsets(stored.getPartitionCount()).stream()
+        .mapToLong(Long::longValue)
         .sum();
   }
 

@@ -11,6 +11,7 @@ import io.epochlog.connector.format.RecordFormat;
 import io.epochlog.connector.format.SnapshotVersions;
 import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
 import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
+import io.epochlog.connector.kafka.source.fetch.Confirmation;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
 import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
@@ -85,6 +86,7 @@ final class PartitionReader {
   private @Nullable SplitError rejection;
   private long rejectionNanos;
   private long rejectedOffset;
+  private boolean isRejectionUnconfirmed;
   private int tieRetryCount;
   private long resumeNanos = System.nanoTime();
 
@@ -131,6 +133,7 @@ final class PartitionReader {
     if (position.equals(options.state().getStartPosition(partition))) {
       // The offset may be that of a deleted topic.
       history.setOpenTransactions(List.of());
+      history.setUnconfirmedOffset(PartitionHistory.ALL_CONFIRMED);
     }
     List<Long> stageEnds = options.state().stageEndOffsets();
     limitOffset =
@@ -218,14 +221,19 @@ final class PartitionReader {
         && (rejection == null || isRetryDue())) {
       queue =
           fetcher.openCheckedQueue(
-              partition, position, history.getOpenTransactions(), inputListener);
+              partition,
+              position,
+              history.getOpenTransactions(),
+              getConfirmedOffset(),
+              inputListener);
       recordIndex = 0;
+      isRejectionUnconfirmed = false;
     }
     int recordCount = 0;
     long inputBytes = 0;
     while (queue != null && recordCount < MAX_RECORDS_PER_POLL && inputBytes < maxInputBytes) {
       RecordChunk chunk = queue.peekChunk();
-      updateBehind();
+      applyConfirmation(getConfirmedOffset());
       if (chunk == null
           || !convertRecords(chunk, output, rowCountLimit, valueBytesLimit, inputListener)) {
         return inputBytes;
@@ -328,6 +336,11 @@ final class PartitionReader {
   }
 
   private void stopAtMisplacement() {
+    // A partition increase may be the cause, which the first fetch of the next queue reports.
+    isRejectionUnconfirmed =
+        guard.limitsPartitions()
+            && queue != null
+            && queue.getConfirmation().highWatermark() <= rejectedOffset;
     stopAtRecord(
         guard.describeMisplacement(options.describePosition(partition, rejectedOffset))
             + (guard.enforcesPlacement() ? ", run job update" : "")
@@ -343,15 +356,36 @@ final class PartitionReader {
     rejectionNanos = System.nanoTime();
   }
 
-  /** Records for {@link PartitionIncrease} whether another split may have overtaken a record. */
-  private void updateBehind() {
-    long endOffsetSum = queue == null ? 0 : queue.getEndOffsetSum();
+  /** Returns the end of the passed records that are known to precede a partition increase. */
+  private long getConfirmedOffset() {
+    return Math.min(position.offset(), history.getUnconfirmedOffset());
+  }
+
+  /**
+   * Records for {@link PartitionIncrease} which passed records may follow an increase, and whether
+   * another split may have overtaken a record.
+   */
+  private void applyConfirmation(long previousConfirmedOffset) {
+    Confirmation confirmation = queue == null ? Confirmation.NONE : queue.getConfirmation();
+    long highWatermark = confirmation.highWatermark();
+    long confirmedOffset = Math.max(previousConfirmedOffset, highWatermark);
+    // An earlier offset stays under other requirements, until a confirmation covers it.
+    boolean mayBeUnconfirmed =
+        history.getUnconfirmedOffset() != PartitionHistory.ALL_CONFIRMED
+            || (guard.limitsPartitions() && guard.allowsUnconfirmedRecords());
+    if (mayBeUnconfirmed
+        && history.setUnconfirmedOffset(
+            confirmedOffset < position.offset()
+                ? confirmedOffset
+                : PartitionHistory.ALL_CONFIRMED)) {
+      encodedOffset = null;
+    }
+    long endOffsetSum = confirmation.endOffsetSum();
     if (endOffsetSum > 0 && endOffsetSum != history.getEndOffsetSum()) {
       history.setEndOffsetSum(endOffsetSum);
       encodedOffset = null;
     }
 
-    long highWatermark = queue == null ? -1 : queue.getConfirmedHighWatermark();
     // A partition that has passed no record cannot have overtaken one.
     boolean isUnguarded =
         guard.passesIncreaseWithVersions()
@@ -467,7 +501,8 @@ final class PartitionReader {
       return false;
     }
     RecordCorrection correction = RecordCorrection.locateFiles(options, partition, rejectedOffset);
-    return elapsedNanos > RETRY_DELAY_NANOS
+    return isRejectionUnconfirmed
+        || elapsedNanos > RETRY_DELAY_NANOS
         || correction.hasReplacement()
         || correction.isSkipped();
   }
@@ -481,9 +516,10 @@ final class PartitionReader {
     if (next.offset() > rejectedOffset || next.offset() < position.offset()) {
       rejection = null;
     }
+    long confirmedOffset = getConfirmedOffset();
     position = next;
     encodedOffset = null;
-    updateBehind();
+    applyConfirmation(confirmedOffset);
     if (next.offset() >= limitOffset) {
       closeQueue();
     }

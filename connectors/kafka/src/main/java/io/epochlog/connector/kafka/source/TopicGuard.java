@@ -92,6 +92,19 @@ public record TopicGuard(
   }
 
   /**
+   * Returns whether records may be saved before every broker has confirmed the partition count. The
+   * source or the sinks must then notice a key that the increase has moved among them, which a sink
+   * with a version column does not.
+   */
+  public boolean allowsUnconfirmedRecords() {
+    return options.storesUnconfirmedOffset()
+        && (enforcesPlacement()
+            || (requirements.contains(InputRequirement.KEY_ORDER)
+                && !(requirements.contains(InputRequirement.HIGHEST_VERSION_PER_KEY)
+                    && options.hasDeletes())));
+  }
+
+  /**
    * Returns whether a partition increase must know if the job had read every partition to its end.
    * A sharded sink refuses that increase, so its large jobs are spared the requests.
    */

@@ -62,6 +62,10 @@ final class UpdateResolver {
     return options.withOption(TopicState.UNCOMPARED_END_OFFSETS, TopicState.formatNumbers(offsets));
   }
 
+  static void printMovedKey(String key) {
+    NOTICES.info("Send the current state of this moved key again: {}", key);
+  }
+
   private SourceUpdate resolveChanges() throws IOException {
     parsed.client().rejectEmbeddedSecrets();
     checkFixedOptions();
@@ -94,10 +98,7 @@ final class UpdateResolver {
         stored.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE
             && parsed.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SINK;
     if (endsSourceCheck) {
-      MisplacedKeys.scanKeys(
-          current,
-          options,
-          key -> NOTICES.info("Send the current state of this moved key again: {}", key));
+      MisplacedKeys.scanKeys(current, options, UpdateResolver::printMovedKey);
     }
     if (options.getPartitionCount() > stored.getPartitionCount()) {
       return new PartitionIncrease(current, updated, parsed.keyOrderCheck()).resolveUpdate();

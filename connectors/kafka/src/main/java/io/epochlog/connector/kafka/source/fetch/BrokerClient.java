@@ -122,6 +122,11 @@ public final class BrokerClient implements AutoCloseable {
     return !handlersByNode.containsKey(node.idString()) && client.ready(node, clock.milliseconds());
   }
 
+  /** Ends the request to {@code node}, whose handler then sees a disconnection. */
+  void disconnectNode(Node node) {
+    client.disconnect(node.idString());
+  }
+
   boolean isDisconnected(Node node) {
     return client.connectionFailed(node);
   }

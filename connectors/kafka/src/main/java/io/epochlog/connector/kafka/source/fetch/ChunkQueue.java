@@ -23,8 +23,11 @@ public final class ChunkQueue {
   private PartitionPosition fetchPosition;
   private @Nullable SplitError error;
   private boolean wasThrottled;
-  private volatile long confirmedHighWatermark = -1;
-  private volatile long endOffsetSum;
+  private volatile Confirmation confirmation = Confirmation.NONE;
+
+  /** The offsets from this one to the fetch position need a {@link Confirmation}. */
+  private long unconfirmedOffset;
+
   private volatile long stableOffset = -1;
   private volatile boolean mayOmitMarkers = true;
 
@@ -35,6 +38,7 @@ public final class ChunkQueue {
     this.partition = partition;
     this.inputListener = inputListener;
     fetchPosition = start;
+    unconfirmedOffset = start.offset();
   }
 
   public TopicPartition getPartition() {
@@ -110,22 +114,27 @@ public final class ChunkQueue {
     markers = new MarkerCheck(openTransactions, getFetchPosition().offset());
   }
 
-  /** Returns the end of the partition when {@link MetadataCheck} last passed records, or -1. */
-  public long getConfirmedHighWatermark() {
-    return confirmedHighWatermark;
+  public Confirmation getConfirmation() {
+    return confirmation;
   }
 
-  void setConfirmedHighWatermark(long offset) {
-    confirmedHighWatermark = offset;
+  /** Tells the reader if the confirmation may change its offset. */
+  void setConfirmation(Confirmation next) {
+    boolean changesOffset =
+        needsConfirmation() || confirmation.endOffsetSum() == EndOffsetProbe.UNKNOWN_OFFSET;
+    confirmation = next;
+    setUnconfirmedOffset(next.highWatermark());
+    if (changesOffset) {
+      announceInput();
+    }
   }
 
-  /** Returns the sum of the topic's high watermarks after the last queued records, or 0. */
-  public long getEndOffsetSum() {
-    return endOffsetSum;
+  synchronized void setUnconfirmedOffset(long offset) {
+    unconfirmedOffset = offset;
   }
 
-  void setEndOffsetSum(long sum) {
-    endOffsetSum = sum;
+  synchronized boolean needsConfirmation() {
+    return unconfirmedOffset < fetchPosition.offset();
   }
 
   void announceInput() {

@@ -55,6 +55,7 @@ final class FetchSession implements AutoCloseable {
   private static final long POLL_TIMEOUT_MILLIS = 1000;
   private static final long CONNECTION_POLL_TIMEOUT_MILLIS = 100;
   private static final long MEMORY_POLL_TIMEOUT_MILLIS = 5;
+  private static final long LEADER_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CONFIG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CLUSTER_TIME_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final short LAST_VERSION_WITHOUT_TOPIC_ID = 12;
@@ -75,11 +76,10 @@ final class FetchSession implements AutoCloseable {
   private final BrokerClient client;
   private final Metadata metadata;
   private final FetchSchedule schedule;
-  private final MetadataCheck metadataCheck;
-  private final EndOffsetProbe endOffsetProbe;
+  private final ConfirmationTracker confirmations;
 
-  /** For each unchecked response, the end offsets that the metadata must be newer than. */
-  private final Map<Node, EndOffsetProbe.Result> probeResults = new HashMap<>();
+  /** The partitions of each fetch in flight. */
+  private final Map<Node, List<PartitionCursor>> requestedCursors = new HashMap<>();
 
   /** A broker fills a response in request order, so the partitions served last are at the end. */
   private final SequencedMap<ChunkQueue, PartitionCursor> cursors = new LinkedHashMap<>();
@@ -93,9 +93,7 @@ final class FetchSession implements AutoCloseable {
   private long configDueNanos = System.nanoTime();
   private long clusterTimeDueNanos = System.nanoTime();
 
-  /** When a probe last lacked an end offset. A later probe replaces its result. */
-  private long unknownEndNanos = System.nanoTime();
-
+  private long leaderCheckNanos = System.nanoTime();
   private int checkedMetadataVersion = -1;
   private int partitionCount;
   private int leaderCount = 1;
@@ -113,8 +111,7 @@ final class FetchSession implements AutoCloseable {
     schedule =
         new FetchSchedule(
             fetcher.getMaxBufferedBytes(), fetcher.getTotalBytes(), System.nanoTime());
-    metadataCheck = new MetadataCheck(guard, client);
-    endOffsetProbe = new EndOffsetProbe(options, client);
+    confirmations = new ConfirmationTracker(guard, client);
   }
 
   void fetchUntilUnused() throws IOException {
@@ -124,14 +121,13 @@ final class FetchSession implements AutoCloseable {
     while (updateCursors()) {
       fetcher.setNeedsSpace(true);
       checkMetadata();
+      checkSilentLeaders();
+      confirmations.advanceRound(cursors.keySet(), hasRecords());
       checkResponses();
       checkedResponses.values().removeIf(this::queueChunks);
       long nowNanos = System.nanoTime();
       schedule.updateRound(
-          fetcher.takePrefetchCallbacks(),
-          fetcher.getTotalBytes(),
-          cursors.values().stream().anyMatch(PartitionCursor::hadRecords),
-          nowNanos);
+          fetcher.takePrefetchCallbacks(), fetcher.getTotalBytes(), hasRecords(), nowNanos);
       groupDueCursors(nowNanos).forEach(this::sendRequest);
       schedule.checkPrefetch(cursors.values(), nowNanos);
       pool.setSizes(
@@ -151,6 +147,33 @@ final class FetchSession implements AutoCloseable {
     }
   }
 
+  private boolean hasRecords() {
+    return cursors.values().stream().anyMatch(PartitionCursor::hadRecords);
+  }
+
+  /** A frozen broker keeps its connections open after Kafka has given its partitions to others. */
+  private void checkSilentLeaders() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - leaderCheckNanos < LEADER_CHECK_INTERVAL_NANOS) {
+      return;
+    }
+    leaderCheckNanos = nowNanos;
+    long timeoutNanos =
+        LEADER_CHECK_INTERVAL_NANOS
+            + TimeUnit.MILLISECONDS.toNanos(config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG));
+    requestedCursors.forEach(
+        (node, requested) -> {
+          if (!requested.getFirst().isOverdue(timeoutNanos, nowNanos)) {
+            return;
+          }
+          if (metadata.fetch().nodeById(node.id()) == null) {
+            client.disconnectNode(node);
+          } else {
+            metadata.requestUpdate(/* resetEquivalentResponseBackoff= */ false);
+          }
+        });
+  }
+
   /** Returns whether a fetch waits for a connection, a leader or space. */
   private boolean hasDueCursor(long nowNanos) {
     return cursors.values().stream()
@@ -163,7 +186,9 @@ final class FetchSession implements AutoCloseable {
     long delayNanos =
         Math.min(
             schedule.getPrefetchDelayNanos(nowNanos),
-            uncheckedResponses.isEmpty() ? Long.MAX_VALUE : retryNanos);
+            uncheckedResponses.isEmpty() && !confirmations.isRoundRunning()
+                ? Long.MAX_VALUE
+                : retryNanos);
     for (PartitionCursor cursor : cursors.values()) {
       long cursorNanos = cursor.getDelayNanos(schedule, nowNanos);
       delayNanos = Math.min(delayNanos, cursorNanos > 0 ? cursorNanos : retryNanos);
@@ -418,6 +443,7 @@ final class FetchSession implements AutoCloseable {
         GapPolicy.needsTombstones(options, guard.requirements())
             ? fetcher.getClock().startHorizon(currentCleanup.retentionMillis())
             : null;
+    requestedCursors.put(node, due);
     client.sendRequest(node, request, response -> handleRecords(node, due, horizon, response));
   }
 
@@ -427,6 +453,7 @@ final class FetchSession implements AutoCloseable {
       @Nullable TombstoneHorizon horizon,
       ClientResponse response)
       throws IOException {
+    requestedCursors.remove(node);
     if (response.versionMismatch() != null) {
       throw response.versionMismatch();
     }
@@ -453,6 +480,7 @@ final class FetchSession implements AutoCloseable {
       } else if (answer.errorCode() == Errors.NONE.code()
           && FetchResponse.recordsSize(answer) > 0) {
         fetched.put(cursor, answer);
+        confirmations.addWatermark(node, cursor.getQueue(), answer.highWatermark());
         cursors.putLast(cursor.getQueue(), cursor);
       } else {
         handleEmptyAnswer(node, cursor, answer, horizon);
@@ -468,10 +496,10 @@ final class FetchSession implements AutoCloseable {
               requireNonNull(cleanup).retentionMillis(),
               fetcher.getClock().getLatestMillis(),
               hasClusterTime);
-      boolean needsCheck =
-          guard.limitsPartitions()
-              || response.requestHeader().apiVersion() <= LAST_VERSION_WITHOUT_TOPIC_ID;
-      (needsCheck ? uncheckedResponses : checkedResponses)
+      boolean lacksTopicId = response.requestHeader().apiVersion() <= LAST_VERSION_WITHOUT_TOPIC_ID;
+      boolean hasNewQueue = fetched.keySet().stream().anyMatch(PartitionCursor::isNew);
+      boolean isHeld = confirmations.holdResponse(lacksTopicId || hasNewQueue, System.nanoTime());
+      (isHeld || lacksTopicId ? uncheckedResponses : checkedResponses)
           .put(node, new FetchedRecords(fetched, client.takeMemory(response), gaps, horizon));
     }
   }
@@ -489,6 +517,9 @@ final class FetchSession implements AutoCloseable {
     } else if (!FetchResponse.isPreferredReplica(answer)) {
       cursor.markEmpty();
       cursor.finishFetch(horizon, answer.lastStableOffset());
+      if (cursor.getQueue().needsConfirmation()) {
+        confirmations.addWatermark(node, cursor.getQueue(), answer.highWatermark());
+      }
     } else if (metadata
         .fetch()
         .nodeIfOnline(cursor.getQueue().getPartition(), answer.preferredReadReplica())
@@ -507,52 +538,14 @@ final class FetchSession implements AutoCloseable {
     cursor.scheduleRetry();
   }
 
-  /** Returns whether {@code records}, and end offsets read after them, precede any increase. */
-  private boolean confirmResponse(Node node, FetchedRecords records) {
-    long receivedNanos = records.getReceivedNanos();
-    EndOffsetProbe.Result ends =
-        guard.needsEndOffsets()
-            ? probeResults.computeIfAbsent(
-                node, _ -> endOffsetProbe.pollResult(receivedNanos).orElse(null))
-            : new EndOffsetProbe.Result(0, receivedNanos);
-    if (ends == null) {
-      if (System.nanoTime() - receivedNanos > MetadataCheck.LIST_INTERVAL_NANOS) {
-        // The metadata check names a silent broker at the timeout.
-        var _ = metadataCheck.checkResponse(node, receivedNanos);
-      }
-      return false;
-    }
-    if (!metadataCheck.checkResponse(node, ends.completedNanos())) {
-      return false;
-    }
-
-    probeResults.remove(node);
-    records.confirmHighWatermarks(ends.endOffsetSum());
-    cursors.keySet().stream()
-        .filter(
-            queue ->
-                queue.getEndOffsetSum() == EndOffsetProbe.UNKNOWN_OFFSET
-                    && receivedNanos - unknownEndNanos > 0)
-        .forEach(
-            queue -> {
-              queue.setEndOffsetSum(ends.endOffsetSum());
-              queue.announceInput();
-            });
-    if (ends.endOffsetSum() == EndOffsetProbe.UNKNOWN_OFFSET) {
-      unknownEndNanos = System.nanoTime();
-    }
-    return true;
-  }
-
   private void checkResponses() throws IOException {
     for (Node node : List.copyOf(uncheckedResponses.keySet())) {
       FetchedRecords records = requireNonNull(uncheckedResponses.get(node));
       if (client.isDisconnected(node) || records.isExpired(options.timeout())) {
         uncheckedResponses.remove(node);
-        probeResults.remove(node);
         records.close();
-        metadataCheck.checkTimeouts(node);
-      } else if (confirmResponse(node, records)) {
+        confirmations.checkTimeouts(node);
+      } else if (confirmations.canRelease(node, records.getReceivedNanos())) {
         uncheckedResponses.remove(node);
         checkedResponses.put(node, records);
       }

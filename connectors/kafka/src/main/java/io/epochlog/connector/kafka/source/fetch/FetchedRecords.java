@@ -39,13 +39,6 @@ final class FetchedRecords implements AutoCloseable {
     return System.nanoTime() - receivedNanos > timeout.toNanos();
   }
 
-  /** Tells the readers that the records up to each high watermark precede a partition increase. */
-  void confirmHighWatermarks(long endOffsetSum) {
-    partitions.keySet().forEach(cursor -> cursor.getQueue().setEndOffsetSum(endOffsetSum));
-    partitions.forEach(
-        (cursor, fetched) -> cursor.getQueue().setConfirmedHighWatermark(fetched.highWatermark()));
-  }
-
   boolean isWaitingForMemory() {
     return !memory.isGranted();
   }

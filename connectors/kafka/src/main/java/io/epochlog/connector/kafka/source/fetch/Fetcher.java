@@ -146,16 +146,19 @@ public final class Fetcher {
 
   /**
    * Like {@link #openQueue}, and stops at an omitted marker, also of one of {@code
-   * openTransactions}.
+   * openTransactions}. It requests a {@link Confirmation} of the records from {@code
+   * unconfirmedOffset}.
    */
   public synchronized ChunkQueue openCheckedQueue(
       int partition,
       PartitionPosition start,
       List<OpenTransaction> openTransactions,
+      long unconfirmedOffset,
       Runnable inputListener) {
     ChunkQueue queue = openQueue(partition, start, inputListener);
     // The fetch thread needs this object's lock to see the queue.
     queue.startMarkerCheck(openTransactions);
+    queue.setUnconfirmedOffset(unconfirmedOffset);
     return queue;
   }
 

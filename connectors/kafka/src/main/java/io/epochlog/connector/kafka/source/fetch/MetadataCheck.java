@@ -22,8 +22,8 @@ import org.apache.kafka.common.requests.MetadataResponse;
 /**
  * Asks every live broker about the topic after records have arrived. A producer moves keys only
  * once some broker has told it of a partition increase, so the records precede the increase if none
- * reports it now. A silent broker holds the records until the others list it no longer: they have
- * then read Kafka's metadata log beyond all that it knew. Confined to the fetch thread.
+ * reports it now. A silent broker is awaited until the others list it no longer: they have then
+ * read Kafka's metadata log beyond all that it knew. Confined to the fetch thread.
  */
 public final class MetadataCheck {
   static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -93,9 +93,7 @@ public final class MetadataCheck {
   }
 
   private List<Node> listBrokers(Node origin) {
-    return guard.limitsPartitions()
-        ? listedBrokers.getOrDefault(origin.id(), client.getMetadata().fetch().nodes())
-        : List.of();
+    return listedBrokers.getOrDefault(origin.id(), client.getMetadata().fetch().nodes());
   }
 
   private boolean checkBrokerList(Node origin, long receivedNanos) {
@@ -107,7 +105,8 @@ public final class MetadataCheck {
     return false;
   }
 
-  private boolean checkBroker(Node broker, long receivedNanos) {
+  /** Returns whether {@code broker} has confirmed the topic since then, or sends a request. */
+  boolean checkBroker(Node broker, long receivedNanos) {
     if (confirmedNanos.getOrDefault(broker.id(), receivedNanos) - receivedNanos > 0) {
       return true;
     }
@@ -210,7 +209,11 @@ public final class MetadataCheck {
   }
 
   private void recordBrokerList(int brokerId, MetadataResponse answer, long requestNanos) {
-    listedBrokers.put(brokerId, List.copyOf(answer.brokers()));
+    List<Node> previous = listedBrokers.put(brokerId, List.copyOf(answer.brokers()));
+    if (previous != null && !answer.brokers().containsAll(previous)) {
+      // Only a later answer includes all that the removed broker knew.
+      confirmedNanos.remove(brokerId);
+    }
     listedNanos.put(brokerId, requestNanos);
     outdatedLists.remove(brokerId);
   }

@@ -50,6 +50,7 @@ final class PartitionCursor {
   private boolean isAtEnd;
 
   private boolean hadRecords;
+  private boolean isNew = true;
   private boolean isLongPoll;
   private boolean isSlow;
 
@@ -131,6 +132,16 @@ final class PartitionCursor {
     return (isAtEnd ? schedule.computeDueNanos(requestNanos, isSlow) : dueNanos) - nowNanos;
   }
 
+  /** Returns whether no response has had records yet. */
+  boolean isNew() {
+    return isNew;
+  }
+
+  /** Returns whether a request has been in flight for over {@code timeoutNanos}. */
+  boolean isOverdue(long timeoutNanos, long nowNanos) {
+    return state == State.REQUESTED && nowNanos - requestNanos > timeoutNanos;
+  }
+
   /** Returns whether the last response had records. */
   boolean hadRecords() {
     return hadRecords;
@@ -171,6 +182,7 @@ final class PartitionCursor {
   void markFetched() {
     state = State.FETCHED;
     hadRecords = true;
+    isNew = false;
   }
 
   void markEmpty() {

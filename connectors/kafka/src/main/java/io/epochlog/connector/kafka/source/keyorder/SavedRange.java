@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /** Offsets of one topic whose records the job has read, and which a command reads again. */
 record SavedRange(KafkaOptions topic, Schema schema, List<Long> starts, List<Long> ends) {
@@ -17,14 +18,21 @@ record SavedRange(KafkaOptions topic, Schema schema, List<Long> starts, List<Lon
   boolean addKeys(SharedKeyFinder keys, IntUnaryOperator groupSelector) throws IOException {
     if (!TopicAdmin.runQuery(
         topic,
-        admin ->
-            admin.hasTopic(topic.topic()) && admin.skipDeletedOffsets(starts).equals(starts))) {
+        admin -> admin.hasTopic(topic.topic()) && isRetained(admin.skipDeletedOffsets(starts)))) {
       return false;
     }
     RowScanner scanner = new RowScanner(topic, schema);
     scanner.addKeys(starts, ends, keys, groupSelector);
     // Compaction removes a key only after its tombstone.
     return !scanner.hasPassedGap() || topic.tombstones() == KafkaOptions.Tombstones.ERROR;
+  }
+
+  private boolean isRetained(List<Long> retainedStarts) {
+    return IntStream.range(0, starts.size())
+        .allMatch(
+            partition ->
+                retainedStarts.get(partition).equals(starts.get(partition))
+                    || starts.get(partition).equals(ends.get(partition)));
   }
 
   /** Prints those keys of {@code digests} that the range has, and removes them from that set. */
