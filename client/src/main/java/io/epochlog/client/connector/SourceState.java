@@ -15,6 +15,9 @@ import java.util.Set;
  * @param startSplits in {@link SourceFactory#findReplayedInput}, the offsets before which the table
  *     has got no input from the job. It is empty if the table may have all of it.
  * @param requirements in {@link SourceFactory#resolveUpdate}, those of the job's present sinks
+ * @param vnodePeriod in {@link SourceFactory#resolveUpdate}, a key has the same vnode in any two
+ *     splits, also added ones, whose indexes differ by a multiple of it; 0 if there is no such
+ *     number
  */
 public record SourceState(
     ConnectorOptions options,
@@ -23,7 +26,20 @@ public record SourceState(
     Schema schema,
     boolean drained,
     List<Split> startSplits,
-    Set<InputRequirement> requirements) {
+    Set<InputRequirement> requirements,
+    int vnodePeriod) {
+  /** Creates a state without a {@code vnodePeriod}. */
+  public SourceState(
+      ConnectorOptions options,
+      List<Split> splits,
+      boolean active,
+      Schema schema,
+      boolean drained,
+      List<Split> startSplits,
+      Set<InputRequirement> requirements) {
+    this(options, splits, active, schema, drained, startSplits, requirements, 0);
+  }
+
   /** Creates a state whose sinks may have any requirement. */
   public SourceState(
       ConnectorOptions options,
@@ -47,7 +63,14 @@ public record SourceState(
 
   /** Returns this state for sinks that have {@code newRequirements}. */
   public SourceState withRequirements(Set<InputRequirement> newRequirements) {
-    return new SourceState(options, splits, active, schema, drained, startSplits, newRequirements);
+    return new SourceState(
+        options, splits, active, schema, drained, startSplits, newRequirements, vnodePeriod);
+  }
+
+  /** Returns this state with another {@code vnodePeriod}. */
+  public SourceState withVnodePeriod(int newPeriod) {
+    return new SourceState(
+        options, splits, active, schema, drained, startSplits, requirements, newPeriod);
   }
 
   /** Returns the ids of the splits, in the order in which the job got them. */

@@ -219,6 +219,7 @@ public final class Leader {
   private CompletableFuture<Response.Builder> handleCommand(Request request) {
     new ConsumerRequests(term, this::getReaders).checkCommand(request);
     new QueryCheck(term.getState()).checkRequest(request);
+    new PartitionIncreaseCheck(term.getState()).checkUpdate(request.getChangeJob().getUpdateJob());
     new FileScanCheck(term.getState()).checkChange(request.getChangeJob());
     Command.Builder command = Command.newBuilder().setIdentity(request.getCommandIdentity());
     return switch (request.getBodyCase()) {

@@ -90,7 +90,8 @@ public final class JobUpdateParser {
       SourceState state =
           stored
               .getSourceState(declaresSchema ? job.getSchema() : stored.getSpec().getSchema())
-              .withRequirements(stored.collectRequirements(connectors, stored.getSinks()));
+              .withRequirements(stored.collectRequirements(connectors, stored.getSinks()))
+              .withVnodePeriod(stored.getSpec().hasVnodeOffsetEpoch() ? 0 : stored.countRanges());
       SourceUpdate resolved =
           section.callConnector(() -> source.factory().resolveUpdate(state, section.getOptions()));
       if (!declaresSchema) {
@@ -219,7 +220,7 @@ public final class JobUpdateParser {
     if (changed) {
       update.setSource(job.getSource());
     }
-    update.setOrderBarrier(resolved.orderBarrier());
+    update.setOrderBarrier(resolved.orderBarrier()).setComparesUnconfirmedRecords(true);
     if (resolved.hasMovedKeys()) {
       unprovenRequirements.add(InputRequirement.KEY_ORDER.name());
     }

@@ -36,10 +36,12 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
     for (KafkaOptions topic : topics) {
       int previousCount = previous.getOrDefault(topic.topic(), topic).getPartitionCount();
       if (topic.getPartitionCount() > previousCount
+          && topic.state().formerEndOffsets().isEmpty()
           && requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
         throw new InvalidOptionException(
             KafkaOptions.PARTITIONS,
-            "keys would move between splits, which a sharded or plug-in sink cannot follow; replace it first with a SQL sink of one shard, using sink add --replace");
+            "keys would move between splits, which a sharded or plug-in sink cannot follow; "
+                + FixedVnodeIncrease.REPLACEMENT_ADVICE);
       }
     }
     omitRetiredTopics().checkMetadata();

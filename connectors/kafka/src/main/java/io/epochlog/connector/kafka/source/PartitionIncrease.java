@@ -63,6 +63,16 @@ final class PartitionIncrease {
             PartitionPosition::offset));
     storeLargeColumns(unread.getLargeColumns());
     storeMinVersions();
+    FixedVnodeIncrease fixed = new FixedVnodeIncrease(current, stored, options);
+    if (fixed.isApplicable() && !hasReadNewPartition()) {
+      List<Long> formerEnds = fixed.resolveFormerEnds(listConfirmedOffsets(partitionCount));
+      return new SourceUpdate(
+          updated.withOption(TopicState.FORMER_END_OFFSETS, TopicState.formatNumbers(formerEnds)),
+          TopicSource.listSplitIds(partitionCount),
+          /* orderBarrier= */ false,
+          /* dependsOnOffsets= */ true);
+    }
+    updated = updated.withOption(TopicState.FORMER_END_OFFSETS);
     boolean hasStopped = !hasReadNewPartition();
     // The source's check refuses the update, so only the next one prints the keys.
     boolean printsKeys = options.keyOrderCheck() != KafkaOptions.KeyOrderCheck.SOURCE;

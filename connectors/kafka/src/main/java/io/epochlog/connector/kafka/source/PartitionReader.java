@@ -22,6 +22,7 @@ import io.epochlog.connector.text.InputException;
 import io.epochlog.core.row.RowBatch;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,7 @@ final class PartitionReader {
 
   private @Nullable SplitError decoderError;
   private @Nullable OrderedPrefixTracker prefixTracker;
+  private BooleanSupplier startCondition = () -> true;
   private @Nullable ChunkQueue queue;
 
   private int recordIndex;
@@ -144,6 +146,19 @@ final class PartitionReader {
 
   String getSplitId() {
     return splitId;
+  }
+
+  int getPartition() {
+    return partition;
+  }
+
+  boolean hasReached(long offset) {
+    return position.offset() >= offset;
+  }
+
+  /** Makes the partition wait for {@code condition}; see {@link FixedVnodeIncrease}. */
+  void setStartCondition(BooleanSupplier condition) {
+    startCondition = condition;
   }
 
   /** Makes this partition store the job's {@link OrderedPrefix}. */
@@ -216,6 +231,7 @@ final class PartitionReader {
     }
     if (queue == null
         && position.offset() < limitOffset
+        && startCondition.getAsBoolean()
         && !letters.isFull()
         && System.nanoTime() - resumeNanos >= 0
         && (rejection == null || isRetryDue())) {

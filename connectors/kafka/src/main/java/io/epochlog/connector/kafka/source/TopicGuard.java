@@ -167,8 +167,20 @@ public record TopicGuard(
                   options.getPartitionCount(),
                   partitionCount,
                   options.formatSetting(KafkaOptions.PARTITIONS, partitionCount),
-                  options.describeVersionAlternative()));
+                  describeAlternative(partitionCount)));
     }
+  }
+
+  private String describeAlternative(int partitionCount) {
+    if (requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)) {
+      return partitionCount % options.getPartitionCount() == 0
+          ? ""
+          : "; a sharded or plug-in sink needs a multiple of %d partitions, or %s"
+              .formatted(options.getPartitionCount(), FixedVnodeIncrease.REPLACEMENT_ADVICE);
+    }
+    return requirements.contains(InputRequirement.COMPLETE_HISTORY)
+        ? ""
+        : options.describeVersionAlternative();
   }
 
   public void checkMetadata(Cluster cluster) throws TopicChangeException {

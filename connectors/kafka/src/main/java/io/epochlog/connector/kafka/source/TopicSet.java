@@ -107,7 +107,8 @@ record TopicSet(List<String> names) {
         job.schema(),
         job.drained(),
         selectSplits(job.startSplits(), topic),
-        job.requirements());
+        job.requirements(),
+        job.vnodePeriod());
   }
 
   /** Returns the splits of {@code topic}, named by partition. */

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.source;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
@@ -26,6 +27,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -134,26 +137,45 @@ final class TopicSource {
             && !options.format().hasChangeEvents()
             && !options.format().takesKeyFromRecordKey(schema);
     RecordKeyCheck recordKeys = checksRecordKeys ? new RecordKeyCheck(schema, options) : null;
-    PlacementMatcher matcher = new PlacementMatcher(schema, options);
-    return splits.stream()
-        .map(
-            split ->
-                new PartitionReader(
-                    guard,
-                    split,
-                    jobSplitIds.apply(split.id()),
-                    fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
-                    handler,
-                    new PendingDeadLetters(
-                        options,
+    // With rotated vnodes, the order in which a reader appends a key's rows reaches no sink.
+    List<Long> formerEnds =
+        splits.stream().allMatch(split -> split.vnodeOffset() == 0)
+            ? options.state().formerEndOffsets()
+            : List.of();
+    PlacementMatcher matcher = new PlacementMatcher(schema, options, formerEnds);
+    List<PartitionReader> readers =
+        splits.stream()
+            .map(
+                split ->
+                    new PartitionReader(
+                        guard,
                         split,
-                        publishedOffsets,
-                        new PartitionBackups(
-                            options, Integer.parseInt(split.id()), backupWriter, letterFactory)),
-                    laterEvents,
-                    options.canMoveKeys(schema) ? createPlacementCheck(split, matcher) : null,
-                    recordKeys))
-        .toList();
+                        jobSplitIds.apply(split.id()),
+                        fetchers.get(Integer.parseInt(split.id()) % fetchers.size()),
+                        handler,
+                        new PendingDeadLetters(
+                            options,
+                            split,
+                            publishedOffsets,
+                            new PartitionBackups(
+                                options,
+                                Integer.parseInt(split.id()),
+                                backupWriter,
+                                letterFactory)),
+                        laterEvents,
+                        options.canMoveKeys(schema) ? createPlacementCheck(split, matcher) : null,
+                        recordKeys))
+            .toList();
+    Map<Integer, PartitionReader> readersByPartition =
+        Maps.uniqueIndex(readers, PartitionReader::getPartition);
+    for (PartitionReader reader : readers) {
+      if (!formerEnds.isEmpty() && reader.getPartition() >= formerEnds.size()) {
+        int former = reader.getPartition() % formerEnds.size();
+        PartitionReader predecessor = Objects.requireNonNull(readersByPartition.get(former));
+        reader.setStartCondition(() -> predecessor.hasReached(formerEnds.get(former)));
+      }
+    }
+    return readers;
   }
 
   private PlacementCheck createPlacementCheck(Split split, PlacementMatcher matcher) {

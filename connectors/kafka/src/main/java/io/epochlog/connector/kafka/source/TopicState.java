@@ -26,6 +26,8 @@ import java.util.stream.Stream;
  * @param barrierOffsets where the splits end for an order barrier; empty once the job has passed it
  * @param stageEndOffsets where a job waits whose update of {@code partitions} release 0.3.0 or
  *     earlier has not finished; otherwise empty
+ * @param formerEndOffsets the high watermarks of the former partitions at the last increase, if it
+ *     was a {@link FixedVnodeIncrease}; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
  * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} had at
@@ -48,6 +50,7 @@ public record TopicState(
     List<Long> historyEndOffsets,
     List<Long> barrierOffsets,
     List<Long> stageEndOffsets,
+    List<Long> formerEndOffsets,
     List<Long> largeColumns,
     Map<Integer, Long> minVersions,
     List<Long> uncomparedEndOffsets,
@@ -63,6 +66,7 @@ public record TopicState(
   static final String END_OFFSETS = "end_offsets";
   static final String HISTORY_END_OFFSETS = "history_end_offsets";
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
+  static final String FORMER_END_OFFSETS = "stage.former_end_offsets";
   static final String LARGE_COLUMNS = "stage.large_columns";
   static final String MIN_VERSIONS = "stage.min_versions";
   static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
@@ -80,6 +84,7 @@ public record TopicState(
                   START_OFFSETS,
                   START_EPOCHS,
                   HISTORY_END_OFFSETS,
+                  FORMER_END_OFFSETS,
                   LARGE_COLUMNS,
                   MIN_VERSIONS,
                   UNCOMPARED_END_OFFSETS,
@@ -102,6 +107,7 @@ public record TopicState(
         parseResolvedNumbers(options, HISTORY_END_OFFSETS),
         parseResolvedNumbers(options, SourceFactory.ORDER_BARRIER_KEY),
         parseResolvedNumbers(options, STAGE_END_OFFSETS),
+        parseResolvedNumbers(options, FORMER_END_OFFSETS),
         parseResolvedNumbers(options, LARGE_COLUMNS),
         parseMinVersions(options),
         parseResolvedNumbers(options, UNCOMPARED_END_OFFSETS),

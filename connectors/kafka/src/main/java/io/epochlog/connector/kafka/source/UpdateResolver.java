@@ -174,9 +174,12 @@ final class UpdateResolver {
             .withOption(SkippedRecords.KEY)
             .withOption(TopicState.HISTORY_END_OFFSETS);
     if (topic.topicId().toString().equals(stored.state().topicId())) {
-      return accepted.withOption(
-          SourceFactory.ORDER_BARRIER_KEY,
-          limitOffsets(admin, TopicState.parse(accepted).barrierOffsets()));
+      return accepted
+          .withOption(
+              TopicState.FORMER_END_OFFSETS, limitOffsets(admin, stored.state().formerEndOffsets()))
+          .withOption(
+              SourceFactory.ORDER_BARRIER_KEY,
+              limitOffsets(admin, TopicState.parse(accepted).barrierOffsets()));
     }
     if (partitionCount < current.splits().size()) {
       throw new InvalidOptionException(
@@ -186,6 +189,7 @@ final class UpdateResolver {
     }
     return TopicBaseline.measureEnds(accepted, admin, partitionCount)
         .withOption(SourceFactory.ORDER_BARRIER_KEY)
+        .withOption(TopicState.FORMER_END_OFFSETS)
         .withOption(TopicState.TOPIC_ID, topic.topicId().toString())
         .withOption(TopicBaseline.RECREATION_LOSS_COUNT, Integer.toString(lossCount));
   }

@@ -9,6 +9,7 @@ import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 
 /** Compares records with {@link PlacementRules}. Not thread-safe. */
@@ -18,9 +19,16 @@ public final class PlacementMatcher {
   private final KeyLayoutReader layouts;
   private final int[] integerKeyColumns;
   private final int partitionCount;
+  private final List<Long> formerEndOffsets;
 
   /** Creates a matcher for the partition count of {@code options}. */
   public PlacementMatcher(Schema schema, KafkaOptions options) {
+    this(schema, options, List.of());
+  }
+
+  /** The records before {@code formerEndOffsets} may also follow the size of that list. */
+  public PlacementMatcher(Schema schema, KafkaOptions options, List<Long> formerEndOffsets) {
+    this.formerEndOffsets = formerEndOffsets;
     layouts = new KeyLayoutReader(schema, options.format());
     partitionCount = options.getPartitionCount();
     Set<Kind> integers = EnumSet.of(Kind.INT8, Kind.INT16, Kind.INT32, Kind.INT64);
@@ -58,13 +66,22 @@ public final class PlacementMatcher {
             matchModulo(record, rows, row)));
   }
 
+  /** The former count divides the present one, so it also places what that places there. */
+  private int getPartitionCount(SourceRecord record) {
+    return record.getPartition() < formerEndOffsets.size()
+            && record.getOffset() < formerEndOffsets.get(record.getPartition())
+        ? formerEndOffsets.size()
+        : partitionCount;
+  }
+
   private int matchPartitioners(int candidateMask, SourceRecord record) {
     int start = record.getKeyStart();
     byte[] key = Arrays.copyOfRange(record.getData(), start, start + record.getKeyLength());
     int mask = 0;
     for (int index = 0; index < PARTITIONERS.length; index++) {
       if ((candidateMask & (1 << index)) != 0
-          && PARTITIONERS[index].selectPartition(key, partitionCount) == record.getPartition()) {
+          && PARTITIONERS[index].selectPartition(key, getPartitionCount(record))
+              == record.getPartition()) {
         mask |= 1 << index;
       }
     }
@@ -75,7 +92,10 @@ public final class PlacementMatcher {
     long mask = 0;
     for (int index = 0; index < integerKeyColumns.length; index++) {
       long value = rows.getColumn(integerKeyColumns[index]).getLong(row);
-      mask |= Math.floorMod(value, partitionCount) == record.getPartition() ? 1L << index : 0;
+      mask |=
+          Math.floorMod(value, getPartitionCount(record)) == record.getPartition()
+              ? 1L << index
+              : 0;
     }
     return mask;
   }
