@@ -3,8 +3,11 @@ package io.epochlog.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Iterables;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.system.TestCluster.CommandResult;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.PostgresServer;
@@ -12,15 +15,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +45,10 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 class KafkaKeyOrderModelIT {
   private static final int KEY_COUNT = 200;
+
+  /** Longer than the source needs to treat a stream as steady. */
+  private static final Duration STREAM_DURATION = Duration.ofSeconds(6);
+
   private static final String JOB = TestCluster.JOB_NAME;
   private static final String SINK = "cards";
 
@@ -74,6 +88,7 @@ class KafkaKeyOrderModelIT {
       new LinkedHashMap<>(Map.of("tombstones", "delete"));
   private Random random = new Random(0);
   private Producer producer = Producer.DEFAULT;
+  private final List<PostgresServer> shards = new ArrayList<>(List.of(postgres));
   private int partitionCount;
   private int parallelism = 3;
   private long rowCount;
@@ -140,6 +155,103 @@ class KafkaKeyOrderModelIT {
       case INCREASE_WITH_UNREAD_RECORDS -> addPartitionsWithUnreadRecords();
     }
     checkTable();
+  }
+
+  /**
+   * The topic grows under a steady stream, whose records do not wait for the brokers. One producer
+   * then uses the new count, while another keeps the old one. Only the keys that a command names
+   * are reloaded.
+   */
+  @ParameterizedTest
+  @CsvSource({"5, DEFAULT, 6, 1", "6, CUSTOM, 6, 1", "7, DEFAULT, 8, 2"})
+  void tableEqualsTheModelAfterProducersWithBothCounts(
+      long seed, Producer selectedProducer, int newCount, int shardCount) throws Exception {
+    random = new Random(KeyHasher.mixBits(seed + SEED_OFFSET));
+    producer = selectedProducer;
+    partitionCount = 4;
+    topic.recreateTopic(4);
+    try (PostgresServer secondShard = shardCount > 1 ? PostgresServer.startNew() : null) {
+      Optional.ofNullable(secondShard).ifPresent(shards::add);
+      sendAllKeys();
+      cluster.runCommand("job", "submit", writeJob());
+      checkTable();
+      streamChangesThroughIncrease(newCount);
+      cluster.killAndRestartNode(
+          random.nextBoolean() ? "worker-0" : cluster.getAdmin().getStatus().getLeader());
+      cluster.waitForJob("a stop", job -> job.getLastError().contains("partitions: " + newCount));
+
+      sourceOptions.put("partitions", newCount);
+      CommandResult update = cluster.tryCommand("job", "update", writeJob());
+      if (producer == Producer.DEFAULT) {
+        assertThat(update.errors()).contains(shardCount > 1 ? "accept_order" : "key_order_check");
+        sourceOptions.putAll(
+            shardCount > 1 ? Map.of("accept_order", newCount) : Map.of("key_order_check", "sink"));
+        update = cluster.tryCommand("job", "update", writeJob());
+      }
+      assertThat(update.exitCode()).as("%s", update).isZero();
+      String namedKeys = update.output() + update.errors();
+      waitUntilSaved();
+      if (shardCount == 1) {
+        waitForSinkError("sink accept-order");
+        cluster.runCommand("sink", "accept-order", JOB, SINK);
+        waitUntilDelivered();
+        namedKeys += cluster.runCommand("sink", "moved-keys", JOB, SINK);
+      }
+      List<Long> ids = KafkaOperationsModelIT.parseIds(namedKeys).stream().distinct().toList();
+      assertThat(ids).hasSizeBetween(1, KEY_COUNT - 1);
+      topic.sendRecords(ids.stream().map(id -> createChange(id, /* isDelete= */ false)).toList());
+      checkTable();
+
+      cluster.runCommand("job", "rescale", JOB, "--parallelism", "5");
+      sendRandomChanges();
+      checkTable();
+    }
+  }
+
+  /**
+   * Right after the increase, each of the upper keys is written to its added partition, and then to
+   * its old one. The other keys come from both producers at random.
+   */
+  private void streamChangesThroughIncrease(int newCount) throws Exception {
+    int oldCount = partitionCount;
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    try (executor;
+        KafkaProducer<String, String> client =
+            new KafkaProducer<>(
+                Map.of("bootstrap.servers", topic.getServers(), "linger.ms", 0),
+                new StringSerializer(),
+                new StringSerializer())) {
+      Future<?> increase =
+          executor.submit(
+              () -> {
+                Thread.sleep(STREAM_DURATION);
+                topic.addPartitions(newCount);
+                return null;
+              });
+      while (!increase.isDone()) {
+        client.send(createChange(random.nextInt(KEY_COUNT / 2), /* isDelete= */ false)).get();
+      }
+      increase.get();
+      List<ProducerRecord<String, String>> early = new ArrayList<>();
+      List<ProducerRecord<String, String>> late = new ArrayList<>();
+      for (long id = KEY_COUNT / 2; id < KEY_COUNT; id++) {
+        if (selectPartition(id, newCount) >= oldCount) {
+          partitionCount = newCount;
+          early.add(createChange(id, /* isDelete= */ false));
+          partitionCount = oldCount;
+          late.add(createChange(id, /* isDelete= */ false));
+        }
+      }
+      for (ProducerRecord<String, String> record : Iterables.concat(early, late)) {
+        client.send(record).get();
+      }
+      for (int count = 0; count < 10 * KEY_COUNT; count++) {
+        // The stream goes on until the job can have saved the late records.
+        partitionCount = count > 9 * KEY_COUNT && random.nextBoolean() ? newCount : oldCount;
+        client.send(createChange(random.nextInt(KEY_COUNT / 2), /* isDelete= */ false)).get();
+      }
+    }
+    partitionCount = newCount;
   }
 
   private void addPartitions(int newCount) throws Exception {
@@ -222,15 +334,18 @@ class KafkaKeyOrderModelIT {
   private ProducerRecord<String, String> createChange(long id, boolean isDelete) {
     long version = ++rowCount;
     expectedVersions.compute(id, (_, _) -> isDelete ? null : version);
-    String key = Long.toString(id);
-    long hash =
-        producer == Producer.DEFAULT
-            ? Utils.toPositive(Utils.murmur2(Utils.utf8(key)))
-            : KeyHasher.mixBits(id);
     return topic.createRecord(
-        Math.floorMod(hash, partitionCount),
-        key,
+        selectPartition(id, partitionCount),
+        Long.toString(id),
         isDelete ? null : "{\"id\": %d, \"v\": %d}".formatted(id, version));
+  }
+
+  private int selectPartition(long id, int count) {
+    return Math.floorMod(
+        producer == Producer.DEFAULT
+            ? Utils.toPositive(Utils.murmur2(Utils.utf8(Long.toString(id))))
+            : KeyHasher.mixBits(id),
+        count);
   }
 
   private void updateJob(String key, Object value) throws IOException {
@@ -261,7 +376,11 @@ class KafkaKeyOrderModelIT {
   }
 
   private Map<Long, Long> queryVersions() throws SQLException {
-    return KafkaOperationsModelIT.queryVersions(postgres, SINK);
+    ImmutableMap.Builder<Long, Long> versions = ImmutableMap.builder();
+    for (PostgresServer shard : shards) {
+      versions.putAll(KafkaOperationsModelIT.queryVersions(shard, SINK));
+    }
+    return versions.buildOrThrow();
   }
 
   private String writeJob() throws IOException {
@@ -274,7 +393,7 @@ class KafkaKeyOrderModelIT {
         retention: 1h
         schema: {key: [id], columns: [{name: id, type: int64}, {name: v, type: int64}]}
         source: {type: kafka, bootstrap_servers: "%s", topic: %s, partitioned_by_key: true, %s}
-        sinks: [{name: %s, type: postgres, url: "%s", user: postgres, table: cards, mode: upsert}]
+        sinks: [{name: %s, type: postgres, url: %s, user: postgres, table: cards, mode: upsert}]
         """
             .formatted(
                 JOB,
@@ -283,7 +402,7 @@ class KafkaKeyOrderModelIT {
                 topic.getName(),
                 Joiner.on(", ").withKeyValueSeparator(": ").join(sourceOptions),
                 SINK,
-                postgres.getUrl());
+                shards.stream().map(shard -> "'" + shard.getUrl() + "'").toList());
     return Files.writeString(cluster.getDirectory().resolve("job.yaml"), text).toString();
   }
 }

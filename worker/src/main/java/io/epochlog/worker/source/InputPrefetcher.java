@@ -32,8 +32,8 @@ final class InputPrefetcher implements AutoCloseable {
   private final PrefetchingSource source;
   private final ActorScheduler scheduler;
 
-  /** Keeps a call that hangs from delaying each barrier, and from queuing further calls. */
-  private final AtomicBoolean isCalling = new AtomicBoolean();
+  /** Keeps a prefetch that hangs from delaying each barrier, and from queuing further calls. */
+  private final AtomicBoolean isFetching = new AtomicBoolean();
 
   private State state = State.NOT_STARTED;
   private long segmentCount;
@@ -77,11 +77,15 @@ final class InputPrefetcher implements AutoCloseable {
     state = State.RUNNING;
     long segment = segmentCount;
     Runnable onDrained = () -> loop.execute(() -> finishPrefetch(segment, onFlushed));
-    Runnable onFetched = () -> loop.runGuarded(() -> scheduler.requestDrain(onDrained));
-    if (isCalling.compareAndSet(false, true)) {
+    Runnable onFetched =
+        () -> {
+          isFetching.set(false);
+          loop.runGuarded(() -> scheduler.requestDrain(onDrained));
+        };
+    if (isFetching.compareAndSet(false, true)) {
       executor.execute(() -> callSource(onFetched));
     } else {
-      onFetched.run();
+      scheduler.requestDrain(onDrained);
     }
   }
 
@@ -91,8 +95,6 @@ final class InputPrefetcher implements AutoCloseable {
     } catch (Throwable failure) {
       LOG.debug("A prefetch failed: {}", ConnectorFailures.describeRedacted(failure));
       onFetched.run();
-    } finally {
-      isCalling.set(false);
     }
   }
 

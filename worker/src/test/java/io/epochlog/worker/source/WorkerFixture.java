@@ -94,7 +94,11 @@ final class WorkerFixture {
 
   /** Completes a checkpoint, and checks that rows continue and that offsets follow them exactly. */
   ReportPhaseRequest completeCheckpoint() {
-    ReportPhaseRequest report = coordinator.completeCheckpoint(nextEpoch++, Duration.ofMillis(50));
+    return completeCheckpoint(Duration.ofMillis(50));
+  }
+
+  ReportPhaseRequest completeCheckpoint(Duration timeout) {
+    ReportPhaseRequest report = coordinator.completeCheckpoint(nextEpoch++, timeout);
     VnodeCounts counts = report.getSegment().getCounts();
     for (int index = 0; index < counts.getVnodesCount(); index++) {
       assertThat(counts.getFirstSequences(index))

@@ -44,7 +44,9 @@ final class SourceJob implements AutoCloseable {
   private final Map<String, ByteString> offsets = new LinkedHashMap<>();
   private ConnectorOptions stored;
   private @Nullable SourceDriver driver;
+  private @Nullable KafkaSource runningSource;
   private int requiredProposalCount;
+  private int vnodePeriod;
   private Duration prefixInterval = OrderedPrefixTracker.DEFAULT_INTERVAL;
   private volatile List<Split> checkpoint = List.of();
 
@@ -67,6 +69,11 @@ final class SourceJob implements AutoCloseable {
     return source;
   }
 
+  /** Returns the source of the last driver. */
+  KafkaSource getSource() {
+    return Objects.requireNonNull(runningSource);
+  }
+
   /** Starts a new source at the saved offsets. */
   SourceDriver resumeJob() {
     close();
@@ -85,7 +92,8 @@ final class SourceJob implements AutoCloseable {
 
   /** The source sees the offsets after each poll as a checkpoint. */
   private SourceDriver startDriver(List<String> splitIds) {
-    SourceDriver started = new SourceDriver(createSource(), SCHEMA, splitIds, offsets);
+    runningSource = createSource();
+    SourceDriver started = new SourceDriver(runningSource, SCHEMA, splitIds, offsets);
     started.setPollListener(
         () -> {
           Map<String, ByteString> merged = new LinkedHashMap<>(offsets);
@@ -176,6 +184,10 @@ final class SourceJob implements AutoCloseable {
         .toList();
   }
 
+  void setVnodePeriod(int period) {
+    vnodePeriod = period;
+  }
+
   void setFeatureLevel(FeatureLevel level) {
     stored = stored.withFeatureLevel(level);
   }
@@ -187,7 +199,8 @@ final class SourceJob implements AutoCloseable {
   SourceState getState(boolean active, boolean drained) {
     close();
     return new SourceState(stored, createSplits(offsets), active, SCHEMA, drained)
-        .withRequirements(requirements);
+        .withRequirements(requirements)
+        .withVnodePeriod(vnodePeriod);
   }
 
   SourceUpdate updateJob(SourceSetup setup) throws IOException {

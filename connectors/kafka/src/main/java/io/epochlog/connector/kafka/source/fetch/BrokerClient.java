@@ -122,9 +122,13 @@ public final class BrokerClient implements AutoCloseable {
     return !handlersByNode.containsKey(node.idString()) && client.ready(node, clock.milliseconds());
   }
 
-  /** Ends the request to {@code node}, whose handler then sees a disconnection. */
+  /** Ends the requests to {@code node} on both connections. Their handlers see a disconnection. */
   void disconnectNode(Node node) {
-    client.disconnect(node.idString());
+    for (Node connection : List.of(node, MetadataCheck.getSecondConnection(node))) {
+      if (handlersByNode.containsKey(connection.idString())) {
+        client.disconnect(connection.idString());
+      }
+    }
   }
 
   boolean isDisconnected(Node node) {

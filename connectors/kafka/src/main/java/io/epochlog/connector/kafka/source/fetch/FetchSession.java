@@ -55,7 +55,6 @@ final class FetchSession implements AutoCloseable {
   private static final long POLL_TIMEOUT_MILLIS = 1000;
   private static final long CONNECTION_POLL_TIMEOUT_MILLIS = 100;
   private static final long MEMORY_POLL_TIMEOUT_MILLIS = 5;
-  private static final long LEADER_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long CONFIG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long CLUSTER_TIME_RETRY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final short LAST_VERSION_WITHOUT_TOPIC_ID = 12;
@@ -77,9 +76,7 @@ final class FetchSession implements AutoCloseable {
   private final Metadata metadata;
   private final FetchSchedule schedule;
   private final ConfirmationTracker confirmations;
-
-  /** The partitions of each fetch in flight. */
-  private final Map<Node, List<PartitionCursor>> requestedCursors = new HashMap<>();
+  private final SilentBrokerCheck silentBrokers;
 
   /** A broker fills a response in request order, so the partitions served last are at the end. */
   private final SequencedMap<ChunkQueue, PartitionCursor> cursors = new LinkedHashMap<>();
@@ -93,7 +90,6 @@ final class FetchSession implements AutoCloseable {
   private long configDueNanos = System.nanoTime();
   private long clusterTimeDueNanos = System.nanoTime();
 
-  private long leaderCheckNanos = System.nanoTime();
   private int checkedMetadataVersion = -1;
   private int partitionCount;
   private int leaderCount = 1;
@@ -112,6 +108,8 @@ final class FetchSession implements AutoCloseable {
         new FetchSchedule(
             fetcher.getMaxBufferedBytes(), fetcher.getTotalBytes(), System.nanoTime());
     confirmations = new ConfirmationTracker(guard, client);
+    silentBrokers =
+        new SilentBrokerCheck(client, config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG));
   }
 
   void fetchUntilUnused() throws IOException {
@@ -121,7 +119,7 @@ final class FetchSession implements AutoCloseable {
     while (updateCursors()) {
       fetcher.setNeedsSpace(true);
       checkMetadata();
-      checkSilentLeaders();
+      silentBrokers.checkBrokers();
       confirmations.advanceRound(cursors.keySet(), hasRecords());
       checkResponses();
       checkedResponses.values().removeIf(this::queueChunks);
@@ -149,29 +147,6 @@ final class FetchSession implements AutoCloseable {
 
   private boolean hasRecords() {
     return cursors.values().stream().anyMatch(PartitionCursor::hadRecords);
-  }
-
-  /** A frozen broker keeps its connections open after Kafka has given its partitions to others. */
-  private void checkSilentLeaders() {
-    long nowNanos = System.nanoTime();
-    if (nowNanos - leaderCheckNanos < LEADER_CHECK_INTERVAL_NANOS) {
-      return;
-    }
-    leaderCheckNanos = nowNanos;
-    long timeoutNanos =
-        LEADER_CHECK_INTERVAL_NANOS
-            + TimeUnit.MILLISECONDS.toNanos(config.getInt(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG));
-    requestedCursors.forEach(
-        (node, requested) -> {
-          if (!requested.getFirst().isOverdue(timeoutNanos, nowNanos)) {
-            return;
-          }
-          if (metadata.fetch().nodeById(node.id()) == null) {
-            client.disconnectNode(node);
-          } else {
-            metadata.requestUpdate(/* resetEquivalentResponseBackoff= */ false);
-          }
-        });
   }
 
   /** Returns whether a fetch waits for a connection, a leader or space. */
@@ -443,7 +418,7 @@ final class FetchSession implements AutoCloseable {
         GapPolicy.needsTombstones(options, guard.requirements())
             ? fetcher.getClock().startHorizon(currentCleanup.retentionMillis())
             : null;
-    requestedCursors.put(node, due);
+    silentBrokers.recordRequest(node);
     client.sendRequest(node, request, response -> handleRecords(node, due, horizon, response));
   }
 
@@ -453,7 +428,7 @@ final class FetchSession implements AutoCloseable {
       @Nullable TombstoneHorizon horizon,
       ClientResponse response)
       throws IOException {
-    requestedCursors.remove(node);
+    silentBrokers.recordResponse(node);
     if (response.versionMismatch() != null) {
       throw response.versionMismatch();
     }

@@ -137,11 +137,6 @@ final class PartitionCursor {
     return isNew;
   }
 
-  /** Returns whether a request has been in flight for over {@code timeoutNanos}. */
-  boolean isOverdue(long timeoutNanos, long nowNanos) {
-    return state == State.REQUESTED && nowNanos - requestNanos > timeoutNanos;
-  }
-
   /** Returns whether the last response had records. */
   boolean hadRecords() {
     return hadRecords;
