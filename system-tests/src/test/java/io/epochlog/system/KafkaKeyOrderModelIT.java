@@ -1,5 +1,6 @@
 package io.epochlog.system;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
@@ -11,7 +12,9 @@ import io.epochlog.system.TestCluster.CommandResult;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.PostgresServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -181,15 +184,15 @@ class KafkaKeyOrderModelIT {
       cluster.waitForJob("a stop", job -> job.getLastError().contains("partitions: " + newCount));
 
       sourceOptions.put("partitions", newCount);
-      CommandResult update = cluster.tryCommand("job", "update", writeJob());
-      if (producer == Producer.DEFAULT) {
-        assertThat(update.errors()).contains(shardCount > 1 ? "accept_order" : "key_order_check");
+      CommandResult update = tryUpdateJob();
+      // The job may have stopped before it saved a late record, and then the sink finds every key.
+ if (update.exitCode() != 0 || shardCount > 1) { assertThat(update.errors()).contains(shardCount > 1 ? "accept_order" : "key_order_check");
         sourceOptions.putAll(
             shardCount > 1 ? Map.of("accept_order", newCount) : Map.of("key_order_check", "sink"));
-        update = cluster.tryCommand("job", "update", writeJob());
+        update = tryUpdateJob();
       }
       assertThat(update.exitCode()).as("%s", update).isZero();
-      String namedKeys = update.output() + update.errors();
+      String namedKeys = update.output();
       waitUntilSaved();
       if (shardCount == 1) {
         waitForSinkError("sink accept-order");
@@ -351,6 +354,19 @@ class KafkaKeyOrderModelIT {
   private void updateJob(String key, Object value) throws IOException {
     sourceOptions.put(key, value);
     cluster.runCommand("job", "update", writeJob());
+  }
+
+  /** The result's output is that of the connector's notices, which go to the standard error. */
+  private CommandResult tryUpdateJob() throws IOException {
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream notices = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(notices, /* autoFlush= */ true, UTF_8));
+    try {
+      CommandResult result = cluster.tryCommand("job", "update", writeJob());
+      return new CommandResult(result.exitCode(), notices.toString(UTF_8), result.errors());
+    } finally {
+      System.setErr(standardError);
+    }
   }
 
   private void waitForSinkError(String text) {
