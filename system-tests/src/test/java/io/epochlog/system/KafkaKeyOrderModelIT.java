@@ -186,7 +186,8 @@ class KafkaKeyOrderModelIT {
       sourceOptions.put("partitions", newCount);
       CommandResult update = tryUpdateJob();
       // The job may have stopped before it saved a late record, and then the sink finds every key.
- if (update.exitCode() != 0 || shardCount > 1) { assertThat(update.errors()).contains(shardCount > 1 ? "accept_order" : "key_order_check");
+      if (update.exitCode() != 0 || shardCount > 1) {
+        assertThat(update.errors()).contains(shardCount > 1 ? "accept_order" : "key_order_check");
         sourceOptions.putAll(
             shardCount > 1 ? Map.of("accept_order", newCount) : Map.of("key_order_check", "sink"));
         update = tryUpdateJob();

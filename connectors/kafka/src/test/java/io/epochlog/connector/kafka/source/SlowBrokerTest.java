@@ -41,7 +41,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("server")
 class SlowBrokerTest {
   @AutoClose private static KafkaCluster cluster;
-  @AutoClose private static BlackHoleProxy metadataLink;
+
+  @SuppressWarnings("UnusedVariable") // JUnit closes it.
+  @AutoClose
+  private static BlackHoleProxy metadataLink;
 
   @AutoClose private final KafkaTopic topic = new KafkaTopic(cluster, 2);
   private final SourceSetup setup = new SourceSetup(topic);

@@ -43,6 +43,7 @@ public final class BrokerClient implements AutoCloseable {
   private final ResponsePool pool;
   private final Time clock;
   private final Metrics metrics = new Metrics();
+  private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
   private final Selector selector;
   private final NetworkClient client;
@@ -95,7 +96,7 @@ public final class BrokerClient implements AutoCloseable {
             config.getLong(ConsumerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
             clock,
             /* discoverBrokerVersions= */ true,
-            new ApiVersions(),
+            apiVersions,
             /* throttleTimeSensor= */ null,
             logContext,
             new DefaultHostResolver(),
@@ -129,6 +130,10 @@ public final class BrokerClient implements AutoCloseable {
         client.disconnect(connection.idString());
       }
     }
+  }
+
+  boolean mayOmitMarkers(Node node) {
+    return MarkerCheck.mayOmitMarkers(apiVersions.get(node.idString()));
   }
 
   boolean isDisconnected(Node node) {

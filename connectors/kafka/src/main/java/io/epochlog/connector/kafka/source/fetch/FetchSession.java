@@ -455,6 +455,7 @@ final class FetchSession implements AutoCloseable {
       } else if (answer.errorCode() == Errors.NONE.code()
           && FetchResponse.recordsSize(answer) > 0) {
         fetched.put(cursor, answer);
+        cursor.getQueue().setMayOmitMarkers(client.mayOmitMarkers(node));
         confirmations.addWatermark(node, cursor.getQueue(), answer.highWatermark());
         cursors.putLast(cursor.getQueue(), cursor);
       } else {
