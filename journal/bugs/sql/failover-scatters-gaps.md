@@ -10,7 +10,7 @@
 
 **Fix.** After a claim, `CombinedBacklog.discardScatteredGaps` counts the ranges. If their vnodes have under 10,000 rows for each range after the first, it drops their tables, and all rows are combined again. That figure is an estimate, and only speed depends on it. In two runs of the tester's script, all four sinks were then current at the first sample.
 
-**Open.** An independent model tester of this fix put one rejected row among the lost commits, and sinks fell to about 110 rows/s again. By reading, a vnode remembers its refusal across the rewind, so its tables are not dropped. Dropping refused tables too would repeat the refusal at every claim, and nothing else was tried. Forgetting the refusal when a claim lowers the stored progress may work. A worker's restart forgets the refusal, by reading. A scripted test with a refusal of all vnodes did not show the slowdown, so this case has no test.
+**A second cause.** An independent model tester of this fix put one rejected row among the lost commits, and sinks fell to about 110 rows/s again. A vnode remembered its refusal across the rewind, so it kept its tables while its neighbours dropped theirs. It now forgets the refusal when a claim lowers the stored progress. A first scripted test had refused all vnodes, whose gaps then stay adjacent; `CombiningTest.combinesRefusedRowsAgainAfterAFailoverHasLostThem` refuses every second one.
 
 **Cost.** A failover can read up to 10,000 rows again for each range. The check runs once for each claim, and was not timed.
 

@@ -26,7 +26,7 @@ enum Scenario {
   CONSUMER(FaultModel.CONSUMER, false),
   CONSUMER_BARRIERS(FaultModel.CONSUMER_BARRIERS, false),
   REWINDS(FaultModel.REWINDS, false),
-  PIPELINED_PASSES(FaultModel.PIPELINED_PASSES, false),
+  RUNS(FaultModel.RUNS, false),
   ROLLBACK(FaultModel.ROLLBACK, false),
   RAFT(FaultModel.RAFT, false);
 
@@ -48,7 +48,7 @@ enum Scenario {
     RESTORES(10_000_000_000L),
     REWINDS(10_500_000_000L),
     ROLLBACK(11_000_000_000L),
-    PIPELINED_PASSES(12_000_000_000L);
+    RUNS(12_000_000_000L);
 
     private final long salt;
 

@@ -70,7 +70,7 @@ final class Simulation {
   private final boolean hasStaleAnswers;
   private final boolean hasTemporaryRestores;
   private final boolean hasRewindRaces;
-  private final boolean hasPipelinedPasses;
+  private final boolean hasRunFaults;
   private final @Nullable DiskPressure diskPressure;
   private final @Nullable BlobNodeFaults blobNodeFaults;
   private final @Nullable WorkerFaults workerFaults;
@@ -83,7 +83,7 @@ final class Simulation {
     hasStaleAnswers = model == FaultModel.STALE_ANSWERS;
     hasTemporaryRestores = model == FaultModel.RESTORES;
     hasRewindRaces = model == FaultModel.REWINDS;
-    hasPipelinedPasses = model == FaultModel.PIPELINED_PASSES;
+    hasRunFaults = model == FaultModel.RUNS;
     boolean hasSparseJob = model == FaultModel.SPARSE_JOB;
     boolean hasWorkerShortage = model == FaultModel.WORKER_SHORTAGE;
     boolean hasWorkerFaults = model == FaultModel.WORKER_FAULT || hasWorkerShortage;
@@ -96,7 +96,7 @@ final class Simulation {
     hasInfrastructureFaults =
         hasLastingFault
             || hasStaleAnswers
-            || hasPipelinedPasses
+            || hasRunFaults
             || model == FaultModel.UPGRADE
             || draws.drawChance(0.85);
     cluster = createCluster(world, model, seed);
@@ -151,7 +151,7 @@ final class Simulation {
   private static SimulatedCluster createCluster(World world, FaultModel model, long seed) {
     return switch (model) {
       case SPARSE_JOB -> SparseJobFaults.createCluster(world, seed);
-      case PIPELINED_PASSES -> PipelinedPassFaults.createCluster(world);
+      case RUNS -> RunFaults.createCluster(world);
       case WORKER_FAULT, WORKER_SHORTAGE ->
           WorkerFaults.createCluster(world, model == FaultModel.WORKER_SHORTAGE);
       case BLOB_NODE_FAULT -> BlobNodeFaults.createCluster(world);
@@ -230,8 +230,8 @@ final class Simulation {
       sparseJobFaults.runScenario(recovery);
       return;
     }
-    if (hasPipelinedPasses) {
-      new PipelinedPassFaults(world, cluster, admin).runScenario(recovery);
+    if (hasRunFaults) {
+      new RunFaults(world, cluster, admin).runScenario(recovery, this::injectFaults);
       return;
     }
     int jobCount = drawJobCount();

@@ -70,7 +70,7 @@ class SimulationTest {
       case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());
       case CONSUMER_BARRIERS,
           ORDER_BARRIERS,
-          PIPELINED_PASSES,
+          RUNS,
           RESTORES,
           REWINDS,
           ROLLBACK,

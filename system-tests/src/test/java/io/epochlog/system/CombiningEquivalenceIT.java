@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochlog.cli.verify.SinkDatabase;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectorOptions;
@@ -16,6 +18,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
@@ -25,12 +28,15 @@ import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
+import io.epochlog.worker.combine.ChangeMerger;
 import io.epochlog.worker.combine.ChangeReader;
 import io.epochlog.worker.combine.ChangeTable;
 import io.epochlog.worker.combine.KeyedRows;
 import io.epochlog.worker.combine.TableDefinition;
+import io.epochlog.worker.run.RunCodec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -45,6 +51,7 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -114,6 +121,13 @@ class CombiningEquivalenceIT {
   @MethodSource("listCases")
   void givesTheTableOfRowByRowDelivery(
       String type, String mode, String keyType, String versionType, int seed) throws Exception {
+    compareTables(type, mode, keyType, versionType, seed, /* usesRuns= */ false);
+    compareTables(type, mode, keyType, versionType, seed, /* usesRuns= */ true);
+  }
+
+  private void compareTables(
+      String type, String mode, String keyType, String versionType, int seed, boolean usesRuns)
+      throws Exception {
     SinkDatabase database =
         type.equals("sqlite")
             ? SinkDatabase.createSqlite(directory.resolve("events.db"))
@@ -151,8 +165,14 @@ class CombiningEquivalenceIT {
           database.executeSql("UPDATE by_row SET extra = 1");
           database.executeSql("UPDATE combined SET extra = 1");
         } else if (random.nextInt(15) == 0) {
-          byRow.startNextEpoch();
           combined.startNextEpoch();
+          if (usesRuns) {
+            // The runs of a vnode count as committed one after the other.
+            byRow.commitRows();
+            combiningSink.storeRun();
+          } else {
+            byRow.startNextEpoch();
+          }
         }
       }
     }
@@ -299,11 +319,44 @@ class CombiningEquivalenceIT {
     private final Sink target;
     private final TableDefinition definition;
     private final Map<Integer, ChangeTable> tablesByVnode = new TreeMap<>();
+    private final RunCodec codec;
+    private final ListMultimap<Integer, ChangeMerger.Input> runsByVnode =
+        LinkedListMultimap.create();
     private int changeCount;
 
     CombiningSink(Sink target, Schema schema) {
       this.target = target;
       definition = new TableDefinition(schema, target.getCombiningRule().orElseThrow());
+      codec = new RunCodec(new LogId(UUID.randomUUID()), schema, () -> null);
+    }
+
+    /** Replaces the tables with their changes after an encoding and a decoding. */
+    void storeRun() {
+      tablesByVnode.forEach(
+          (vnode, table) -> {
+            RunCodec.BlockPosition position = new RunCodec.BlockPosition(1, vnode, 0);
+            ChangeReader reader = ChangeReader.readByHash(definition, table);
+            Supplier<@Nullable ChangeBatch> poller =
+                () -> {
+                  ChangeBatch changes = reader.readChanges(3, Long.MAX_VALUE);
+                  ByteBuffer frame =
+                      codec.encodeChanges(changes, position, 1 << 20).getFirst().frame();
+                  return codec.decodeChanges(frame, 0, position);
+                };
+            runsByVnode.put(vnode, new ChangeMerger.Input(reader::hasChanges, poller));
+          });
+      tablesByVnode.clear();
+    }
+
+    private void mergeRuns() {
+      storeRun();
+      for (int vnode : List.copyOf(runsByVnode.keySet())) {
+        ChangeMerger merger = new ChangeMerger(definition, vnode, 0, runsByVnode.removeAll(vnode));
+        while (!merger.isFinished()) {
+          assertThat(merger.mergeChanges()).isTrue();
+        }
+        tablesByVnode.put(vnode, merger.takeTable());
+      }
     }
 
     @Override
@@ -333,6 +386,9 @@ class CombiningEquivalenceIT {
 
         @Override
         public void commitRows(List<ProgressUpdate> updates) throws SinkException {
+          if (!runsByVnode.isEmpty()) {
+            mergeRuns();
+          }
           ChangeReader reader = new ChangeReader(definition, List.copyOf(tablesByVnode.values()));
           tablesByVnode.clear();
           while (reader.hasChanges()) {

@@ -13,6 +13,7 @@ import io.epochlog.rpc.proto.ReadBlobRequest;
 import io.epochlog.rpc.proto.ReadPriority;
 import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.RunRequest;
 import io.epochlog.rpc.proto.VerifyBlobRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -118,6 +119,13 @@ public final class BlobClient {
     return endpoint
         .call(replica.getAddress(), request, options.readTimeout())
         .thenApply(Reply::payload);
+  }
+
+  /** Sends a request for a run, and takes one reference to {@code payload}. */
+  public CompletableFuture<Reply> accessRun(
+      Replica replica, RunRequest request, ByteBuf payload, Duration timeout) {
+    return endpoint.call(
+        replica.getAddress(), Request.newBuilder().setAccessRun(request).build(), payload, timeout);
   }
 
   /** Asks a node to verify its replica. A lost request is harmless: the node's scrub follows. */

@@ -26,8 +26,8 @@ public interface ChangeWriting {
   /**
    * Adds changes to the open transaction, and opens one if there is none. It is called only if the
    * sink has a {@link Sink#getCombiningRule rule}. A transaction has either changes or rows, and
-   * the changes of a vnode arrive in log order. {@code changes} takes up to a third of the {@link
-   * SinkConnection#setMemoryLimit memory limit}.
+   * the changes of a vnode arrive in log order, unless the sink {@link Sink#acceptsKeysInAnyOrder}.
+   * {@code changes} takes up to a third of the {@link SinkConnection#setMemoryLimit memory limit}.
    *
    * @return false if the table refuses a change. The whole transaction is then rolled back, the
    *     connection stays usable, and the reader passes the original rows to {@link

@@ -28,6 +28,14 @@ public interface Sink extends TargetChecks, TargetInspection, SinkLifecycle {
     return Optional.empty();
   }
 
+  /**
+   * Returns whether the changes of different keys may arrive in any order, which is faster for a
+   * vnode whose keys exceed the worker's memory.
+   */
+  default boolean acceptsKeysInAnyOrder() {
+    return false;
+  }
+
   /** Returns whether the result is right only if all rows of a key are in one vnode. */
   default boolean requiresKeyOrder() {
     return false;

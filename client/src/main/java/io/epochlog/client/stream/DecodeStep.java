@@ -7,7 +7,6 @@ import io.epochlog.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,21 +102,6 @@ public final class DecodeStep {
    */
   public long getBlockBytes() {
     return blockBytes;
-  }
-
-  /** Returns the mean width of the blocks' vnode ranges, rounded up, if there is a block. */
-  public OptionalInt computeVnodesPerBlock() {
-    long blockCount = 0;
-    long vnodeCount = 0;
-    for (Item item : items) {
-      if (item.block() != null) {
-        blockCount++;
-        vnodeCount += item.block().vnodes.getSize();
-      }
-    }
-    return blockCount == 0
-        ? OptionalInt.empty()
-        : OptionalInt.of((int) ((vnodeCount + blockCount - 1) / blockCount));
   }
 
   /** Returns the epoch of the first slice. */

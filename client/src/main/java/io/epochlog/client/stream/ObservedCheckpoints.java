@@ -15,7 +15,7 @@ public final class ObservedCheckpoints {
   private final Map<Long, ObservedCheckpoint> checkpointsByTermId = new LinkedHashMap<>();
 
   /** Responses may arrive out of order, and each leader's checkpoints extend its earlier ones. */
-  void recordCheckpoint(ObservedCheckpoint checkpoint) {
+  public void recordCheckpoint(ObservedCheckpoint checkpoint) {
     checkpointsByTermId.merge(
         checkpoint.getTermId(),
         checkpoint,

@@ -62,6 +62,12 @@ final class ReadAdmission {
     }
   }
 
+  void admitHistoricalRead(Read read) {
+    if (!closed) {
+      budget.enqueueRead(read);
+    }
+  }
+
   long getLastGrantNanos() {
     return lastGrantNanos;
   }

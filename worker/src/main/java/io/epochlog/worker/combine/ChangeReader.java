@@ -18,6 +18,7 @@ public final class ChangeReader {
 
   private final TableDefinition definition;
   private final Iterator<ChangeTable> tables;
+  private final boolean isByHash;
   private @Nullable ChangeTable table;
   private int[] entries = {};
   private int entryIndex;
@@ -26,9 +27,19 @@ public final class ChangeReader {
 
   /** Creates a reader of {@code tables}, which get no more rows. */
   public ChangeReader(TableDefinition definition, List<ChangeTable> tables) {
+    this(definition, tables, /* isByHash= */ false);
+  }
+
+  private ChangeReader(TableDefinition definition, List<ChangeTable> tables, boolean isByHash) {
     this.definition = definition;
+    this.isByHash = isByHash;
     this.tables = tables.iterator();
     remainingCount = tables.stream().mapToLong(ChangeTable::getChangeCount).sum();
+  }
+
+  /** Creates a reader of an exact table in the order that a {@link ChangeMerger} needs. */
+  public static ChangeReader readByHash(TableDefinition definition, ChangeTable table) {
+    return new ChangeReader(definition, List.of(table), /* isByHash= */ true);
   }
 
   /** Returns the changes that {@link #readChanges} has returned. */
@@ -44,7 +55,7 @@ public final class ChangeReader {
   /** Returns the next changes, until they reach either limit. There must be at least one. */
   public ChangeBatch readChanges(long maxChangeCount, long maxMemoryBytes) {
     ChangeBatch changes =
-        definition.spansVnodes()
+        definition.spansVnodes() && !isByHash
             ? mergeChanges(maxChangeCount, maxMemoryBytes)
             : copyChanges(maxChangeCount, maxMemoryBytes);
     returnedCount += changes.getRows().getRowCount();
@@ -79,10 +90,16 @@ public final class ChangeReader {
     do {
       while (entryIndex == entries.length) {
         table = tables.next();
-        entries = table.sortEntries();
+        entries = isByHash ? table.sortEntriesByHash() : table.sortEntries();
         entryIndex = 0;
       }
-      requireNonNull(table).appendChange(entries[entryIndex++], changes);
+      // A row of variable width may exceed the memory by itself.
+      int stepCount =
+          definition.hasVariableWidthColumn
+              ? 1
+              : Math.min(count - rows.getRowCount(), entries.length - entryIndex);
+      requireNonNull(table).appendChanges(entries, entryIndex, entryIndex + stepCount, changes);
+      entryIndex += stepCount;
     } while (rows.getRowCount() < count && rows.estimateMemoryBytes() < maxMemoryBytes);
     remainingCount -= rows.getRowCount();
     return changes;

@@ -2,8 +2,10 @@ package io.epochlog.worker.combine;
 
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link CombinedColumn}s of one table. */
@@ -42,10 +44,13 @@ final class CombinedColumns {
     }
   }
 
-  void addWideSums(ChangeBatch changes, int[] entries) {
+  /** Adds net partial aggregates, whatever the operations of their last rows, which it clears. */
+  void addAggregates(ChangeBatch changes, int[] entries, int fromRow, int toRow) {
+    Arrays.fill(changes.getRows().getOperationCodes(), fromRow, toRow, Operation.INSERT.getCode());
+    addValues(changes.getRows(), entries, fromRow, toRow);
     for (int index = 0; index < columns.length; index++) {
       if (changes.hasWideSums(index) && columns[index] instanceof SumColumn column) {
-        for (int row = 0; row < changes.getRows().getRowCount(); row++) {
+        for (int row = fromRow; row < toRow; row++) {
           BigDecimal sum = changes.findWideSum(index, row);
           if (sum != null) {
             column.addWide(entries[row], sum);
@@ -55,12 +60,12 @@ final class CombinedColumns {
     }
   }
 
-  /** Writes the values of an entry to a reserved row. */
-  void copyValues(int entry, ChangeBatch output, int row) {
-    for (int index = 0; index < columns.length; index++) {
-      CombinedColumn column = columns[index];
-      if (column != null) {
-        column.copyValue(entry, output, index, row);
+  /** Writes the values of {@code entries[from, to)} to the reserved rows from {@code firstRow}. */
+  void copyValues(int[] entries, int from, int to, ChangeBatch output, int firstRow) {
+    for (int columnIndex = 0; columnIndex < columns.length; columnIndex++) {
+      CombinedColumn column = columns[columnIndex];
+      for (int index = from; column != null && index < to; index++) {
+        column.copyValue(entries[index], output, columnIndex, firstRow + index - from);
       }
     }
   }

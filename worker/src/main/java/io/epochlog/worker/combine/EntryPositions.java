@@ -64,6 +64,23 @@ final class EntryPositions {
     }
   }
 
+  /** Like {@link #recordRows}, without counting repeats. */
+  void recordChanges(ChangeBatch changes, int[] entries, int fromRow, int toRow) {
+    int lastEntry = entryCount - 1;
+    for (int row = fromRow; row < toRow; row++) {
+      lastEntry = Math.max(lastEntry, entries[row]);
+    }
+    setEntryCount(lastEntry + 1);
+    RowBatch rows = changes.getRows();
+    for (int row = fromRow; row < toRow; row++) {
+      setPosition(
+          entries[row],
+          rows.getOperationCodes()[row],
+          changes.getEpoch(row),
+          rows.getSequence(row));
+    }
+  }
+
   /** Has no branch on a loaded value, so that the cache misses of many rows overlap. */
   private void recordSequences(
       long[] rowSequences, int[] entries, int fromRow, int toRow, int firstNewEntry) {

@@ -1,9 +1,8 @@
 package io.epochlog.worker.combine;
 
 import io.epochlog.client.connector.ChangeBatch;
-import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
-import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Merges the changes of several vnodes by group, so that a group that spans vnodes costs the sink
@@ -48,11 +47,8 @@ final class GroupMerger {
         vnodes.setValue(group, rows.getVnode(row));
       }
     }
-    // The sums of a change are net, whatever the operation of its last row.
-    Arrays.fill(rows.getOperationCodes(), Operation.INSERT.getCode());
     columns.growCapacity(positions.getCapacity());
-    columns.addValues(rows, keyedRows.entries, 0, rows.getRowCount());
-    columns.addWideSums(changes, keyedRows.entries);
+    columns.addAggregates(changes, keyedRows.entries, 0, rows.getRowCount());
   }
 
   ChangeBatch createChanges() {
@@ -61,8 +57,9 @@ final class GroupMerger {
     for (int group = 0; group < getGroupCount(); group++) {
       positions.copyPosition(group, (int) vnodes.getValue(group), changes, group);
       keys.copyKey(group, definition, changes.getRows(), group);
-      columns.copyValues(group, changes, group);
     }
+    columns.copyValues(
+        IntStream.range(0, getGroupCount()).toArray(), 0, getGroupCount(), changes, 0);
     changes.getRows().commitRows(getGroupCount());
     return changes;
   }

@@ -100,6 +100,10 @@ final class KeyIndex {
     offsets = new int[fixedWordCount == 0 ? rowCount + 1 : 1];
   }
 
+  long computeHash(int key) {
+    return KeyedRows.computeHash(words, getOffset(key), getOffset(key + 1));
+  }
+
   /** Writes a key to a reserved row. */
   void copyKey(int key, TableDefinition definition, RowBatch output, int row) {
     KeyedRows.decodeKey(definition, words, getOffset(key), output, row);
@@ -157,7 +161,7 @@ final class KeyIndex {
   private void rebuildSlots() {
     slots = new int[2 * slots.length];
     for (int key = 0; key < keyCount; key++) {
-      long hash = KeyedRows.computeHash(words, getOffset(key), getOffset(key + 1));
+      long hash = computeHash(key);
       int slot = getFirstSlot(hash);
       while (slots[slot] != 0) {
         slot = getNextSlot(slot);

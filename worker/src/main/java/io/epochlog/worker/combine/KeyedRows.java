@@ -104,6 +104,11 @@ public final class KeyedRows {
     return hash;
   }
 
+  /** Returns the part of {@code hash} by which runs are sorted. A change needs a new format. */
+  static long getSortHash(long hash) {
+    return hash >>> Integer.SIZE;
+  }
+
   /** Writes the key at {@code start} to a reserved row. */
   static void decodeKey(
       TableDefinition definition, long[] words, int start, RowBatch output, int row) {

@@ -22,6 +22,7 @@ public final class TableDefinition {
   final int fixedWordCount;
 
   final boolean hasVariableWidthKey;
+  final boolean hasVariableWidthColumn;
 
   /** An {@link Aggregation} or a {@link CombiningRule.Upsert}. */
   private final CombiningRule rule;
@@ -45,6 +46,8 @@ public final class TableDefinition {
       wordCount += type.getLongVectorCount() + (hasNullWord[position] ? 1 : 0);
     }
     fixedWordCount = wordCount;
+    hasVariableWidthColumn =
+        schema.columns().stream().anyMatch(column -> column.type().isVariableWidth());
     hasVariableWidthKey =
         Arrays.stream(keyIndexes)
             .anyMatch(index -> schema.getColumn(index).type().isVariableWidth());
@@ -53,6 +56,14 @@ public final class TableDefinition {
   /** See {@link Aggregation#spansVnodes}. */
   public boolean spansVnodes() {
     return rule instanceof Aggregation aggregation && aggregation.spansVnodes();
+  }
+
+  public Schema getSchema() {
+    return schema;
+  }
+
+  boolean isUpsert() {
+    return rule instanceof CombiningRule.Upsert;
   }
 
   EntryLayout createLayout(EntryPositions positions) {
@@ -88,5 +99,11 @@ public final class TableDefinition {
   @Override
   public int hashCode() {
     return Objects.hash(schema, rule);
+  }
+
+  /** Differs between definitions that are not equal. */
+  @Override
+  public String toString() {
+    return schema + " " + rule;
   }
 }

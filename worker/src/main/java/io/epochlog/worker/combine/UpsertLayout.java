@@ -1,5 +1,6 @@
 package io.epochlog.worker.combine;
 
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -49,7 +50,16 @@ final class UpsertLayout implements EntryLayout {
   @Override
   public void assignEntries(RowBatch rows, int[] entries, int fromRow, int toRow) {
     for (int row = fromRow; row < toRow; row++) {
-      entries[row] = addRow(entries[row], rows, row);
+      entries[row] = addRow(entries[row], rows, row, rows.getEpoch().value());
+    }
+  }
+
+  @Override
+  public void assignChanges(ChangeBatch changes, int[] entries, int fromRow, int toRow) {
+    // Any other key may have had a row without a version meanwhile.
+    lastUnversionedSequence = Long.MAX_VALUE;
+    for (int row = fromRow; row < toRow; row++) {
+      entries[row] = addRow(entries[row], changes.getRows(), row, changes.getEpoch(row));
     }
   }
 
@@ -64,7 +74,7 @@ final class UpsertLayout implements EntryLayout {
   }
 
   /** Returns the row's entry, or NONE if a higher version supersedes the row. */
-  private int addRow(int key, RowBatch rows, int row) {
+  private int addRow(int key, RowBatch rows, int row, long epoch) {
     Operation operation = rows.getOperation(row);
     int head = NONE;
     if (key < keyCount) {
@@ -77,8 +87,7 @@ final class UpsertLayout implements EntryLayout {
     boolean opensUpdate = operation == Operation.UPDATE_BEFORE;
     boolean replacesHead = versionIndex == NONE && head != NONE && !isDelete(head);
     int entry = replacesHead ? head : allocateEntry(key, head);
-    positions.setPosition(
-        entry, operation.getCode(), rows.getEpoch().value(), rows.getSequence(row));
+    positions.setPosition(entry, operation.getCode(), epoch, rows.getSequence(row));
     if (versionIndex != NONE) {
       setVersion(entry, rows.getColumn(versionIndex), row);
     }
@@ -133,7 +142,7 @@ final class UpsertLayout implements EntryLayout {
     }
     unorderedEntries.set(entry, !isOrdered);
     if (!isOrdered) {
-      lastUnversionedSequence = positions.getSequence(entry);
+      lastUnversionedSequence = Math.max(lastUnversionedSequence, positions.getSequence(entry));
       return;
     }
     highVersions.setValue(entry, highBits);

@@ -1,27 +1,35 @@
 package io.epochlog.worker.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.SinkTaskState;
+import io.epochlog.rpc.proto.SyncRunsRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.ChangeReader;
 import io.epochlog.worker.combine.TableDefinition;
+import io.epochlog.worker.run.RunCodec;
+import io.epochlog.worker.run.RunException;
 import io.epochlog.worker.sink.backlog.CombinedBacklog;
 import io.epochlog.worker.sink.backlog.Combiner;
 import io.epochlog.worker.sink.backlog.CombinerPool;
+import io.epochlog.worker.sink.backlog.SelectedChanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +63,8 @@ final class CombiningCommitter implements Committer {
       SinkCaller sink, CombinedBacklog.Selection selection, boolean leavesTables)
       implements Active {}
 
-  private record Writing(SinkCaller sink, Transaction transaction) implements Active {}
+  private record Writing(SinkCaller sink, Transaction transaction, boolean isOpen)
+      implements Active {}
 
   private record DeliveringGap(SinkCaller sink, StreamRange gap) implements Active {}
 
@@ -63,7 +72,7 @@ final class CombiningCommitter implements Committer {
 
   private record Transaction(
       CombinedBacklog.Selection selection,
-      ChangeReader changes,
+      SelectedChanges changes,
       long startNanos,
       boolean leavesTables) {}
 
@@ -72,7 +81,7 @@ final class CombiningCommitter implements Committer {
   private final TableDefinition definition;
   private final CombinerPool pool;
   private final RowRateLimiter rateLimiter;
-  private final BooleanSupplier hasLockConflicts;
+  private final TaskSink taskSink;
   private final Listener listener;
   private final Duration commitInterval;
   private final CombiningPolicy policy;
@@ -92,13 +101,13 @@ final class CombiningCommitter implements Committer {
       CombiningRule rule,
       CombinerPool pool,
       RowRateLimiter rateLimiter,
-      BooleanSupplier hasLockConflicts,
+      TaskSink taskSink,
       Listener listener) {
     this.sinkTask = sinkTask;
     this.definition = new TableDefinition(sinkTask.query().getOutputSchema(), rule);
     this.pool = pool;
     this.rateLimiter = rateLimiter;
-    this.hasLockConflicts = hasLockConflicts;
+    this.taskSink = taskSink;
     this.listener = listener;
     loop = sinkTask.getLoop();
     commitInterval = sinkTask.getCommitInterval();
@@ -119,6 +128,7 @@ final class CombiningCommitter implements Committer {
     claim.checkHeldRows();
     publishedPoints = truncation;
     startCombiner().setConnected(true);
+    policy.recordConnection(loop.getNanoTime());
     meter = new ProgressMeter(loop::getNanoTime);
     state = new Idle(sink, claim, false);
   }
@@ -137,8 +147,7 @@ final class CombiningCommitter implements Committer {
       case Active active when active.sink().isBusy() -> {}
       case Idle idle when combiner.isAtBoundary() -> startDelivery(combiner, idle);
       case Throttled throttled -> startWritingWhenAllowed(throttled);
-      case Writing(SinkCaller sink, Transaction transaction) ->
-          continueTransaction(sink, transaction);
+      case Writing writing -> continueTransaction(writing);
       default -> {}
     }
     // The stream of a gap has the sink task's shares of memory until it is detached.
@@ -150,6 +159,9 @@ final class CombiningCommitter implements Committer {
   @Override
   public void stopDelivery() {
     gapCommitter.stopDelivery();
+    if (state instanceof Writing writing) {
+      writing.transaction().changes().cancelMerge();
+    }
     state = state instanceof Active ? new Stopped() : state;
   }
 
@@ -217,6 +229,7 @@ final class CombiningCommitter implements Committer {
                 && !(state instanceof DeliveringGap)
                 && combiner.isOrderVerified()
                 && !isReading
+                && !combiner.hasSections()
                 && isCurrent)
         .setPassedRows(getBacklog().sumScannedSequences())
         .setUncommittedMs(tableAge.toMillis())
@@ -230,6 +243,7 @@ final class CombiningCommitter implements Committer {
               pool,
               sinkTask.log(),
               sinkTask.assignment().getHistoryId(),
+              identifyRuns(),
               sinkTask.query(),
               definition,
               publishedPoints,
@@ -241,6 +255,25 @@ final class CombiningCommitter implements Committer {
               });
     }
     return combiner;
+  }
+
+  /** An accepted loss of checkpoints changes the history, and the query decides a row's change. */
+  private SyncRunsRequest identifyRuns() {
+    ReaderAssignment assignment = sinkTask.assignment();
+    HashCode digest =
+        Hashing.sha256()
+            .newHasher()
+            .putInt(RunCodec.FORMAT_VERSION)
+            .putLong(assignment.getHistoryId())
+            .putLong(assignment.getJob().getEncryption().getKeyDigest())
+            .putString(definition.toString(), UTF_8)
+            .putString(sinkTask.query().getInputColumns().getSchema().toString(), UTF_8)
+            .putBytes(assignment.getSink().getConnector().getQuery().toByteArray())
+            .hash();
+    return SyncRunsRequest.newBuilder()
+        .setSinkTask(sinkTask.id())
+        .setDigest(ByteString.copyFrom(digest.asBytes()))
+        .build();
   }
 
   private CombinedBacklog getBacklog() {
@@ -255,6 +288,7 @@ final class CombiningCommitter implements Committer {
   private void startDelivery(Combiner current, Idle idle) {
     SinkCaller sink = idle.sink();
     StreamRange claim = idle.claim();
+    current.discardLostRuns(/* includesSealed= */ true);
     if (claim != null) {
       current.applyClaim(claim.start(), claim.held());
       updatePosition(current);
@@ -299,13 +333,12 @@ final class CombiningCommitter implements Committer {
             policy.getMaxChangeCount(current.hasRepeatingKeys() || getBacklog().hasSealedTables()),
             maxTableCount);
     updatePosition(current);
-    if (selection.tables().isEmpty()) {
+    if (selection.getUpdates().isEmpty()) {
       scheduleAdvance(0);
       return;
     }
     rateLimiter.startAccumulation(countPrepaidChanges(selection));
-    Throttled throttled =
-        new Throttled(sink, selection, getBacklog().countTables() > selection.tables().size());
+    Throttled throttled = new Throttled(sink, selection, getBacklog().hasOtherChanges(selection));
     state = throttled;
     startWritingWhenAllowed(throttled);
   }
@@ -315,7 +348,7 @@ final class CombiningCommitter implements Committer {
    * lock the whole table.
    */
   private boolean isPrepaid() {
-    return definition.spansVnodes() || hasLockConflicts.getAsBoolean();
+    return definition.spansVnodes() || taskSink.hasLockConflicts();
   }
 
   private long countPrepaidChanges(CombinedBacklog.Selection selection) {
@@ -332,49 +365,65 @@ final class CombiningCommitter implements Committer {
     Transaction transaction =
         new Transaction(
             selection,
-            new ChangeReader(definition, selection.tables()),
+            requireNonNull(combiner).openChanges(selection, !taskSink.acceptsKeysInAnyOrder()),
             loop.getNanoTime(),
             throttled.leavesTables());
-    state = new Writing(throttled.sink(), transaction);
-    continueTransaction(throttled.sink(), transaction);
+    Writing writing = new Writing(throttled.sink(), transaction, /* isOpen= */ false);
+    state = writing;
+    continueTransaction(writing);
   }
 
-  private void continueTransaction(SinkCaller sink, Transaction transaction) {
-    boolean isPaced = !isPrepaid();
-    long delayNanos = isPaced ? rateLimiter.computeDelayNanos() : 0;
-    if (!transaction.changes().hasChanges()) {
-      handleCall(
-          sink,
-          transaction,
-          sink.commitRows(transaction.selection().updates()),
-          _ -> finishCommit(sink, transaction));
-    } else if (delayNanos > 0) {
+  private void continueTransaction(Writing writing) {
+    SinkCaller sink = writing.sink();
+    Transaction transaction = writing.transaction();
+    RunException failure = transaction.changes().getFailure();
+    ChangeReader changes = transaction.changes().findReader();
+    long delayNanos = isPrepaid() ? 0 : rateLimiter.computeDelayNanos();
+    if (failure != null && writing.isOpen()) {
+      listener.handleFailure(
+          SinkTaskFailure.createRetrying("rolled back a transaction: " + failure.getMessage()),
+          true);
+    } else if (failure != null) {
+      state = new Idle(sink, null, false);
+      scheduleAdvance(0);
+    } else if (changes != null && delayNanos > 0) {
       scheduleAdvance(delayNanos);
-    } else {
-      ChangeReader changes = transaction.changes();
-      long previousCount = changes.getReturnedCount();
-      long maxChangeCount =
-          Math.min(
-              Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8),
-              isPaced ? rateLimiter.getBurstRowCount() : Long.MAX_VALUE);
+    } else if (changes != null) {
+      state = new Writing(sink, transaction, /* isOpen= */ true);
+      writeChanges(sink, transaction, changes);
+    } else if (transaction.changes().isMerged()) {
       handleCall(
           sink,
           transaction,
-          sink.writeChanges(maxBytes -> changes.readChanges(maxChangeCount, maxBytes)),
-          accepted -> {
-            rateLimiter.chargeRows(changes.getReturnedCount() - previousCount);
-            if (!accepted) {
-              if (policy.recordRefusal(transaction.selection())) {
-                getBacklog().refuseTables(transaction.selection());
-              }
-              state = state instanceof Writing ? new Idle(sink, null, false) : state;
-            }
-          });
+          sink.commitRows(transaction.selection().getUpdates()),
+          _ -> finishCommit(sink, transaction));
     }
   }
 
+  private void writeChanges(SinkCaller sink, Transaction transaction, ChangeReader changes) {
+    long previousCount = changes.getReturnedCount();
+    long maxChangeCount =
+        Math.min(
+            Math.max(policy.getMaxChangeCount(), transaction.selection().countChanges() / 8),
+            isPrepaid() ? Long.MAX_VALUE : rateLimiter.getBurstRowCount());
+    handleCall(
+        sink,
+        transaction,
+        sink.writeChanges(maxBytes -> changes.readChanges(maxChangeCount, maxBytes)),
+        accepted -> {
+          rateLimiter.chargeRows(changes.getReturnedCount() - previousCount);
+          if (!accepted) {
+            transaction.changes().cancelMerge();
+            if (policy.recordRefusal(transaction.selection())) {
+              getBacklog().refuseTables(transaction.selection());
+            }
+            state = state instanceof Writing ? new Idle(sink, null, false) : state;
+          }
+        });
+  }
+
   private void finishCommit(SinkCaller sink, Transaction transaction) {
-    getBacklog().commitTables(transaction.selection());
+    requireNonNull(combiner).commitTables(transaction.selection());
     policy.recordCommit(
         transaction.selection().countChanges(),
         transaction.startNanos(),

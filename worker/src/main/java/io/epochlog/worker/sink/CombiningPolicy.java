@@ -1,6 +1,7 @@
 package io.epochlog.worker.sink;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.core.runtime.BatchSizer;
 import io.epochlog.worker.sink.backlog.CombinedBacklog;
@@ -9,9 +10,6 @@ import java.time.Duration;
 
 /** Decides when a sink task commits combined tables, and how many. It outlives connections. */
 final class CombiningPolicy {
-  /** The smallest transaction is one table. PostgreSQL needs about 10 s for one of this size. */
-  private static final long MAX_TABLE_CHANGE_COUNT = 1 << 19;
-
   /**
    * In units of {@link ReaderOptions#firstTransactionRows}, the fewest keys that can show repeats.
    */
@@ -28,6 +26,12 @@ final class CombiningPolicy {
   private static final long MIN_CATCH_UP_IDLE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_CATCH_UP_IDLE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * An outage undoes the open transaction, so one that exceeds the usual duration takes at most
+   * this part of the time for which its connection has lasted.
+   */
+  private static final double MAX_CONNECTION_AGE_FRACTION = 0.1;
+
   private static final int UNIQUE_KEYS_DURATION_FACTOR = 3;
 
   /** A table that has failed this often by itself may be too large for the sink. */
@@ -38,6 +42,12 @@ final class CombiningPolicy {
   private final long commitIntervalNanos;
   private final BatchSizer sizer;
   private long committedChangeCount;
+  private long connectionStartNanos;
+
+  /** Bounds the sizer, which may take a noisy or a cold transaction for a high overhead. */
+  private long maxSizedChangeCount = Long.MAX_VALUE;
+
+  private double changesPerNano;
   private long nextStartNanos;
   private long nextCatchUpStartNanos;
   private int maxRetriedTableCount = Integer.MAX_VALUE;
@@ -53,6 +63,11 @@ final class CombiningPolicy {
     nextCatchUpStartNanos = nowNanos;
   }
 
+  void recordConnection(long nowNanos) {
+    connectionStartNanos = nowNanos;
+    updateMaxSize(nowNanos);
+  }
+
   long computeStartDelayNanos(Combiner.Urgency urgency, long nowNanos) {
     long startNanos =
         switch (urgency) {
@@ -64,8 +79,10 @@ final class CombiningPolicy {
   }
 
   long getMaxChangeCount() {
-    return Math.min(
-        sizer.getLimit(), rateLimiter.countAllowedRows(options.maxTransactionDuration()));
+    return Longs.min(
+        sizer.getLimit(),
+        maxSizedChangeCount,
+        rateLimiter.countAllowedRows(options.maxTransactionDuration()));
   }
 
   /**
@@ -94,13 +111,15 @@ final class CombiningPolicy {
   long getMaxTableChangeCount(boolean isConnected) {
     long provenCount = Math.max(committedChangeCount, options.firstTransactionRows());
     return isConnected
-        ? Math.min(TABLE_GROWTH_FACTOR * provenCount, MAX_TABLE_CHANGE_COUNT)
-        : MAX_TABLE_CHANGE_COUNT;
+        ? Math.min(TABLE_GROWTH_FACTOR * provenCount, Combiner.MAX_TABLE_CHANGE_COUNT)
+        : Combiner.MAX_TABLE_CHANGE_COUNT;
   }
 
   /** The commit interval does not apply after a transaction that has left tables. */
   void recordCommit(long changeCount, long startNanos, long endNanos, boolean leftTables) {
     sizer.recordSuccess(changeCount, endNanos - startNanos);
+    changesPerNano = (double) changeCount / Math.max(1, endNanos - startNanos);
+    updateMaxSize(endNanos);
     committedChangeCount += changeCount;
     tableFailureCount = 0;
     nextStartNanos = leftTables ? startNanos : startNanos + commitIntervalNanos;
@@ -117,7 +136,7 @@ final class CombiningPolicy {
     sizer.recordFailure(selection.countChanges(), durationNanos);
     maxRetriedTableCount = Integer.MAX_VALUE;
     tableFailureCount =
-        selection.tables().size() == 1 ? tableFailureCount % MAX_TABLE_FAILURE_COUNT + 1 : 0;
+        selection.getUpdates().size() == 1 ? tableFailureCount % MAX_TABLE_FAILURE_COUNT + 1 : 0;
     return tableFailureCount == MAX_TABLE_FAILURE_COUNT;
   }
 
@@ -130,8 +149,18 @@ final class CombiningPolicy {
    * many, half of the tables are tried first.
    */
   boolean recordRefusal(CombinedBacklog.Selection selection) {
-    maxRetriedTableCount = Math.max(1, selection.tables().size() / 2);
-    return selection.tables().size() == 1
-        || Committer.countRows(selection.updates()) <= 2 * getWindowChangeCount();
+    maxRetriedTableCount = Math.max(1, selection.getUpdates().size() / 2);
+    return selection.getUpdates().size() == 1
+        || Committer.countRows(selection.getUpdates()) <= 2 * getWindowChangeCount();
+  }
+
+  private void updateMaxSize(long nowNanos) {
+    double maxNanos =
+        Math.max(
+            (double) options.maxTransactionDuration().toNanos(),
+            MAX_CONNECTION_AGE_FRACTION * (double) (nowNanos - connectionStartNanos));
+    maxSizedChangeCount =
+        Math.max(
+            MIN_SAMPLE_FACTOR * options.firstTransactionRows(), (long) (changesPerNano * maxNanos));
   }
 }

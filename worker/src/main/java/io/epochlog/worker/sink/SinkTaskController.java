@@ -244,6 +244,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     sink.getUsage()
         .setConnectionShare(response.hasConnectionShare() ? response.getConnectionShare() : 1);
     sinkTask.log().getObservedCheckpoints().confirmCheckpoints(report.getObservedCheckpointsList());
+    combiners.setRunsEnabled(response.getRunsEnabled());
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
     sinkTask.log().setMaxHistoricalReadBytes(response.getMaxHistoricalReadBytes());
     if (state instanceof Delivering
@@ -379,9 +380,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     if (rule.isPresent()
         && committer instanceof TransactionalCommitter
         && directive != Directive.TERMINATE) {
-      committer =
-          new CombiningCommitter(
-              sinkTask, rule.get(), combiners, rateLimiter, sink::hasLockConflicts, this);
+      committer = new CombiningCommitter(sinkTask, rule.get(), combiners, rateLimiter, sink, this);
     } else if (rule.isEmpty()
         && committer instanceof CombiningCommitter
         && state instanceof AwaitingVerdict) {

@@ -59,6 +59,7 @@ final class TaskSink {
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean hasLockConflicts;
   private volatile boolean requiresKeyOrder;
+  private volatile boolean acceptsKeysInAnyOrder;
   private volatile boolean claimRecorded;
   private volatile boolean hasAcceptedClaim;
   private volatile boolean areCommitsSettled;
@@ -138,6 +139,10 @@ final class TaskSink {
     return requiresKeyOrder;
   }
 
+  boolean acceptsKeysInAnyOrder() {
+    return acceptsKeysInAnyOrder;
+  }
+
   void recordDemand(MemoryDemand demand) {
     minLeaseBytes = ConnectionMemory.computeMinLeaseBytes(demand);
   }
@@ -157,6 +162,7 @@ final class TaskSink {
     Sink current = sink;
     if (current == null) {
       current = sinkCreator.get();
+      acceptsKeysInAnyOrder = current.acceptsKeysInAnyOrder();
       combiningRule = Objects.requireNonNull(current.getCombiningRule());
       requiresKeyOrder = current.getInputRequirements().contains(InputRequirement.KEY_ORDER);
       sink = current;

@@ -1,6 +1,5 @@
 package io.epochlog.worker.sink;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.core.id.VnodeRange;
@@ -9,7 +8,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink task whose sink sums the rows' sequences by key. */
@@ -130,6 +128,30 @@ class CombiningTest extends SinkTaskFixture {
     assertThat(sink.commitCount - commitCount).isLessThan(getVnodeCount() / 2);
   }
 
+  /**
+   * The sink has the first epoch of the even vnodes, so it refuses changes of only the odd ones.
+   */
+  @Test
+  void combinesRefusedRowsAgainAfterAFailoverHasLostThem() {
+    log.commitEpochs(1, 30);
+    for (int vnode = 0; vnode < getVnodeCount(); vnode += 2) {
+      setSinkProgress(new VnodeRange(vnode, vnode + 1), 1, 30);
+    }
+    sink.refusingChanges = true;
+    SinkTaskController sinkTask = startSinkTask();
+    assertDeliveredWithin(5);
+    sink.refusingChanges = false;
+    ingestForSeconds(40);
+    sink.refusing = true;
+    ingestForSeconds(10);
+    int commitCount = sink.commitCount;
+
+    replaceSinkTaskAndLoseCommits(sinkTask);
+
+    assertDeliveredWithin(20);
+    assertThat(sink.commitCount - commitCount).isLessThan(getVnodeCount() / 4);
+  }
+
   @Test
   void commitsNoTableBeyondAnOrderBarrierThatARewindHasBroughtBack() {
     SinkTaskController sinkTask = commitTwoEpochsAndCombineMore();
@@ -145,7 +167,7 @@ class CombiningTest extends SinkTaskFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void combinesFewerVnodesIfTheKeysExceedTheMemory(int outageSeconds) {
+  void deliversKeysThatExceedTheMemoryWithoutRuns(int outageSeconds) {
     options = createOptions(12_000, 1 << 30);
     log.commitEpochs(100, 10);
     server.firstTailEpoch = 101;
@@ -155,37 +177,19 @@ class CombiningTest extends SinkTaskFixture {
     sink.refusing = false;
 
     assertDeliveredWithin(120);
-
-    assertThat(sink.commitCount).isGreaterThan(2);
-    assertThat(sink.writtenChangeCount + sink.committedRowCount).isLessThan(3L * 16 * KEY_COUNT);
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void commitsTheFirstVnodesOfALongBacklogBeforeItReadsTheOthers(boolean hasOutage) {
-    startOnLongBacklog();
-    cluster.runUntil(
-        () -> sink.commitCount > 0 && requireNonNull(sink.progress.get(0)).epoch().value() == 200,
-        Duration.ofSeconds(20));
-    assertThat(server.readBytes).isLessThan(log.getTotalBytes() * 3 / 4);
-
-    if (hasOutage) {
-      sink.refusing = true;
-      ingestForSeconds(10);
-      sink.refusing = false;
-      assertDeliveredFromMemory();
-    }
-    ingestForSeconds(2);
-    assertDeliveredWithin(20);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1000000, 50", "400, 0"})
-  void readsALongBacklogOnceIfBlocksAreWideOrKeysAreUnique(int blockBytes, int keyCount) {
-    log.blockBytes = blockBytes;
+  @ValueSource(ints = {50, 0})
+  void readsALongBacklogOnce(int keyCount) {
     log.keyCount = keyCount;
-    startOnLongBacklog();
+    options = options.withSizes(createOptions(200_000, 1 << 30).memory(), 1, 4, 1 << 20);
+    log.commitEpochs(200, 60);
+    server.firstTailEpoch = 195;
+    startSinkTask();
+
     assertDeliveredWithin(20);
+
     assertThat(server.readBytes).isLessThanOrEqualTo(log.getTotalBytes());
   }
 
@@ -265,13 +269,6 @@ class CombiningTest extends SinkTaskFixture {
 
     // One round over all keys takes 8 s, and the sink takes a fifth of the rows.
     assertThat(server.truncation.getEpochsList()).allMatch(epoch -> epoch >= 110);
-  }
-
-  private void startOnLongBacklog() {
-    options = options.withSizes(createOptions(200_000, 1 << 30).memory(), 1, 4, 1 << 20);
-    log.commitEpochs(200, 60);
-    server.firstTailEpoch = 195;
-    startSinkTask();
   }
 
   private SinkTaskController commitTwoEpochsAndCombineMore() {

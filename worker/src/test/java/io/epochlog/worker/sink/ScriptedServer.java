@@ -39,6 +39,7 @@ import java.util.function.Function;
 final class ScriptedServer {
   static final String ADDRESS = "server:1";
 
+  final ScriptedRuns runs = new ScriptedRuns();
   final Set<Long> missingBlobIds = new HashSet<>();
   final Set<Long> unlistedBlobIds = new HashSet<>();
   final ReportSinkTaskResponse.Builder sinkTaskResponse =
@@ -85,7 +86,7 @@ final class ScriptedServer {
   ScriptedServer(Endpoint endpoint, ScriptedLog log) {
     this.log = log;
     this.loop = endpoint.getLoop();
-    endpoint.listen(ADDRESS, (request, payload) -> handleRequest(request));
+    endpoint.listen(ADDRESS, this::handleRequest);
   }
 
   void addSinkTask(ReaderAssignment sinkTask) {
@@ -94,7 +95,11 @@ final class ScriptedServer {
         sinkTask.getTruncation());
   }
 
-  private CompletableFuture<Reply> handleRequest(Request request) {
+  private CompletableFuture<Reply> handleRequest(Request request, ByteBuf requestPayload) {
+    if (request.hasAccessRun()) {
+      return CompletableFuture.completedFuture(
+          runs.accessRun(request.getAccessRun(), requestPayload));
+    }
     if (fencing && !request.hasReadBlob()) {
       throw new RpcException(ErrorCode.FENCED, "unknown sink task");
     }
@@ -119,6 +124,7 @@ final class ScriptedServer {
                       response.getReportSinkTasksBuilder().addSinkTasks(recordReport(report)));
       case ACQUIRE_READ_BUDGET ->
           response.setAcquireReadBudget(grantBudget(request.getAcquireReadBudget().getBytes()));
+      case SYNC_RUNS -> response.setSyncRuns(runs.syncRuns(request.getSyncRuns(), getHead()));
       case READ_BLOB -> payload = readBlob(request.getReadBlob());
       default -> {}
     }
@@ -193,8 +199,7 @@ final class ScriptedServer {
     PollLogResponse.Builder response =
         PollLogResponse.newBuilder()
             .setHeadEpoch(log.headEpoch)
-            .setHeadCheckpoint(
-                ObservedCheckpoint.newBuilder().setEpoch(log.headEpoch).setTermId(termId))
+            .setHeadCheckpoint(getHead())
             .setLastReadableEpoch(lastReadableEpoch)
             .setThroughEpoch(Math.min(lastReadableEpoch, afterEpoch + maxEpochsPerPoll))
             .setMinSequenceSum(minSequenceSum)
@@ -215,6 +220,10 @@ final class ScriptedServer {
       }
     }
     return response.build();
+  }
+
+  private ObservedCheckpoint getHead() {
+    return ObservedCheckpoint.newBuilder().setEpoch(log.headEpoch).setTermId(termId).build();
   }
 
   private ByteBuf readBlob(ReadBlobRequest request) {

@@ -21,7 +21,8 @@ final class CombineStep {
   private final long startNanos;
   private TableSize growth = TableSize.ZERO;
   private long decodedBytes;
-  private boolean complete = true;
+  private boolean fitsInMemory = true;
+  private boolean isValid = true;
 
   CombineStep(
       DecodeStep blocks,
@@ -49,7 +50,7 @@ final class CombineStep {
                       addRows(new KeyedRows.LogRows(rows, fromRow, toRow), output, keyedRows)));
     } catch (SinkTaskFailure | SinkException invalidRows) {
       // The delivery of the same rows one by one reports it, after committing those before it.
-      complete = false;
+      isValid = false;
     }
   }
 
@@ -62,7 +63,11 @@ final class CombineStep {
    * row.
    */
   boolean isComplete() {
-    return complete;
+    return fitsInMemory && isValid;
+  }
+
+  boolean fitsInMemory() {
+    return fitsInMemory;
   }
 
   TableSize getGrowth() {
@@ -75,8 +80,8 @@ final class CombineStep {
 
   private void addRows(KeyedRows.LogRows input, RowBatch rows, KeyedRows keyedRows) {
     decodedBytes += rows.estimateMemoryBytes();
-    complete &= growth.allocatedBytes() + rows.estimateMemoryBytes() <= freeBytes;
-    if (complete) {
+    fitsInMemory &= growth.allocatedBytes() + rows.estimateMemoryBytes() <= freeBytes;
+    if (fitsInMemory) {
       growth =
           growth.addSize(
               keyedRows.addRows(

@@ -2,12 +2,15 @@ package io.epochlog.worker.sink.backlog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.RunSection;
 import io.epochlog.rpc.proto.TruncationPoints;
-import io.epochlog.worker.combine.ChangeTable;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -22,11 +25,28 @@ import java.util.function.ToLongFunction;
  * to the reader loop. A method that <i>needs a boundary</i> requires {@link Combiner#isAtBoundary}.
  */
 public final class CombinedBacklog {
-  /** The sealed tables of one transaction, and the progress of their vnodes in ascending order. */
-  public record Selection(List<ChangeTable> tables, List<ProgressUpdate> updates) {
-    /** Returns the changes in all tables. */
+  /** The sealed changes of one transaction, in ascending order of their vnodes. */
+  public static final class Selection {
+    private final List<VnodeChanges> changes;
+    private final List<ProgressUpdate> updates;
+
+    private Selection(Collection<VnodeBacklog> vnodes) {
+      changes = vnodes.stream().map(vnode -> requireNonNull(vnode.findSealedChanges())).toList();
+      updates = vnodes.stream().map(VnodeBacklog::createUpdate).toList();
+    }
+
+    /** Returns the progress of each vnode. */
+    public List<ProgressUpdate> getUpdates() {
+      return updates;
+    }
+
+    /** Returns at least the changes that the sink gets. */
     public long countChanges() {
-      return tables.stream().mapToLong(table -> table.getSize().changeCount()).sum();
+      return changes.stream().mapToLong(VnodeChanges::countChanges).sum();
+    }
+
+    List<VnodeChanges> getChanges() {
+      return changes;
     }
   }
 
@@ -64,17 +84,13 @@ public final class CombinedBacklog {
 
   /** Returns whether any table follows no gap. Needs a boundary. */
   public boolean hasCommittableTables() {
-    return backlogs.stream().anyMatch(backlog -> backlog.hasTables() && !backlog.hasGap());
+    return backlogs.stream().anyMatch(backlog -> backlog.hasChanges() && !backlog.hasGap());
   }
 
-  /** Needs a boundary. */
-  public long countTables() {
-    return summarizeValues(
-            vnodes,
-            backlog ->
-                (backlog.findOpenTable() == null ? 0 : 1)
-                    + (backlog.findSealedTable() == null ? 0 : 1))
-        .getSum();
+  /** Returns whether there are changes besides {@code selection}. Needs a boundary. */
+  public boolean hasOtherChanges(Selection selection) {
+    return backlogs.stream().anyMatch(VnodeBacklog::hasUnsealedChanges)
+        || backlogs.stream().filter(VnodeBacklog::hasChanges).count() > selection.changes.size();
   }
 
   /** Advances the committed points over epochs that need no transaction. Needs a boundary. */
@@ -112,7 +128,7 @@ public final class CombinedBacklog {
     if (discarded.isEmpty() || rowCount >= (gapCount - 1) * ROWS_PER_TRANSACTION) {
       return false;
     }
-    discarded.forEach(VnodeBacklog::discardTables);
+    discarded.forEach(VnodeBacklog::discardChanges);
     return true;
   }
 
@@ -143,15 +159,15 @@ public final class CombinedBacklog {
   /** Records that a transaction has committed {@code selection}. */
   public void commitTables(Selection selection) {
     selection
-        .updates()
-        .forEach(update -> getBacklog(update.progress().vnode()).commitSealedTable());
+        .getUpdates()
+        .forEach(update -> getBacklog(update.progress().vnode()).commitSealedChanges());
   }
 
   /** Makes the rows of {@code selection} a gap. */
   public void refuseTables(Selection selection) {
     selection
-        .updates()
-        .forEach(update -> getBacklog(update.progress().vnode()).refuseSealedTable());
+        .getUpdates()
+        .forEach(update -> getBacklog(update.progress().vnode()).refuseSealedChanges());
   }
 
   /** Records that rows of a gap have been committed. */
@@ -173,35 +189,46 @@ public final class CombinedBacklog {
         step < backlogs.size() && selected.size() < maxTableCount;
         step++) {
       VnodeBacklog backlog = backlogs.get((first + step) % backlogs.size());
-      ChangeTable table = seals ? backlog.findOpenTable() : backlog.findSealedTable();
-      if (table == null || backlog.hasGap() || (seals && !maySeal.test(backlog))) {
+      VnodeChanges changes = seals ? backlog.findUnsealedChanges() : backlog.findSealedChanges();
+      if (changes == null || backlog.hasGap() || (seals && !maySeal.test(backlog))) {
         continue;
       }
-      changeCount += table.getSize().changeCount();
+      changeCount += changes.countChanges();
       if (changeCount > maxChangeCount && !selected.isEmpty()) {
         break;
       }
       if (seals) {
-        backlog.sealTable();
+        backlog.sealChanges();
         cursor = (first + step + 1) % backlogs.size();
       }
-      if (table.isExact()) {
+      if (changes.isExact()) {
         selected.put(backlog.getVnode(), backlog);
       } else {
-        backlog.refuseSealedTable();
+        backlog.refuseSealedChanges();
       }
     }
-    return new Selection(
-        selected.values().stream()
-            .map(backlog -> requireNonNull(backlog.findSealedTable()))
-            .toList(),
-        selected.values().stream().map(VnodeBacklog::createUpdate).toList());
+    return new Selection(selected.values());
   }
 
   /** Returns whether a transaction has left tables that can be committed now. */
   public boolean hasSealedTables() {
     return backlogs.stream()
-        .anyMatch(backlog -> backlog.findSealedTable() != null && !backlog.hasGap());
+        .anyMatch(backlog -> backlog.findSealedChanges() != null && !backlog.hasGap());
+  }
+
+  /** Returns the sections and snapshots by vnode, and then in log order. */
+  List<RunSection> listSections() {
+    return backlogs.stream().flatMap(backlog -> backlog.listSections().stream()).toList();
+  }
+
+  /** Continues after sections that are sorted like {@link #listSections}. Needs a boundary. */
+  void adoptSections(List<RunSection> sections, long nowNanos) {
+    ListMultimap<Integer, RunSection> byVnode = Multimaps.index(sections, RunSection::getVnode);
+    backlogs.forEach(backlog -> backlog.adoptSections(byVnode.get(backlog.getVnode()), nowNanos));
+  }
+
+  boolean hasSections() {
+    return backlogs.stream().anyMatch(VnodeBacklog::hasSections);
   }
 
   boolean hasGaps() {
@@ -216,12 +243,16 @@ public final class CombinedBacklog {
     return backlogs.get(vnode - vnodes.start());
   }
 
-  List<VnodeBacklog> listBacklogs(VnodeRange range) {
+  private List<VnodeBacklog> listBacklogs(VnodeRange range) {
     return backlogs.subList(range.start() - vnodes.start(), range.end() - vnodes.start());
   }
 
-  LongSummaryStatistics summarizeValues(VnodeRange range, ToLongFunction<VnodeBacklog> getter) {
-    return listBacklogs(range).stream().mapToLong(getter).summaryStatistics();
+  List<VnodeBacklog> listBacklogs() {
+    return backlogs;
+  }
+
+  LongSummaryStatistics summarizeValues(ToLongFunction<VnodeBacklog> getter) {
+    return backlogs.stream().mapToLong(getter).summaryStatistics();
   }
 
   /**

@@ -15,6 +15,7 @@ import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnSelection;
+import io.epochlog.rpc.proto.SyncRunsRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.TableDefinition;
 import java.time.Duration;
@@ -23,25 +24,19 @@ import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads a sink task's rows into its {@link CombinedBacklog} for as long as that saves the sink
- * writes and fits in memory. Confined to the reader loop.
+ * writes and fits in memory, or in runs. Confined to the reader loop.
  *
  * <p>On each event its owner calls {@link #updatePosition}, uses the backlog if the combiner {@link
  * #isAtBoundary}, and then calls {@link #resumeReading}.
  */
 public final class Combiner {
-  private static final Logger LOG = LoggerFactory.getLogger(Combiner.class);
-
-  /** No slice begins above this part of the memory limit. The rest is for the slice's new keys. */
-  private static final double MAX_START_FRACTION = 0.8;
-
-  /** Pipelining discards the open tables, so the unread rows must be this many times theirs. */
-  private static final int MIN_PIPELINED_BACKLOG_FACTOR = 8;
+  /** The smallest transaction is one vnode. PostgreSQL needs about 10 s for this many changes. */
+  public static final long MAX_TABLE_CHANGE_COUNT = 1 << 19;
 
   /** Why a transaction should start. */
   public enum Urgency {
@@ -63,7 +58,8 @@ public final class Combiner {
   private final ColumnSelection inputColumns;
   private final QueryEvaluator evaluator;
   private final CombinedBacklog backlog;
-  private final VnodePasses passes;
+  private final BacklogRuns runs;
+  private final RunPolicy runPolicy;
   private final LongConsumer onChange;
   private final RepeatEstimator repeats = new RepeatEstimator();
   private @Nullable EpochStream stream;
@@ -82,24 +78,27 @@ public final class Combiner {
   private boolean evicted;
 
   private long bytesPerRow;
-  private int vnodesPerBlock;
   private long transactionChangeCount = 1;
 
   // As of the last time that no step was running.
   private long allocatedBytes;
   private long openChangeCount;
   private long oldestTableNanos;
+  private boolean hasChanges;
+  private boolean hasSections;
   private boolean full;
 
   /**
    * Creates the combiner of a connected sink task.
    *
+   * @param runIdentity has the sink task, and the digest of what its changes depend on
    * @param onChange runs after each event, with the number of rows that were read
    */
   public Combiner(
       CombinerPool pool,
       SinkTaskClient log,
       long historyId,
+      SyncRunsRequest runIdentity,
       SinkQuery query,
       TableDefinition definition,
       TruncationPoints start,
@@ -114,7 +113,8 @@ public final class Combiner {
     inputColumns = query.getInputColumns();
     evaluator = query.createEvaluator();
     backlog = pool.addCombiner(this, kind, start);
-    passes = new VnodePasses(backlog.getVnodes());
+    runs = new BacklogRuns(pool, log, runIdentity, definition, backlog, () -> onChange.accept(0));
+    runPolicy = new RunPolicy(context.options(), backlog);
     bytesPerRow = new RowBatch(query.getOutputSchema()).getFixedMemoryBytesPerRow();
   }
 
@@ -126,9 +126,12 @@ public final class Combiner {
     return backlog;
   }
 
-  /** Returns whether no step is running, and every table ends with a whole epoch. */
+  /**
+   * Returns whether no step is running, no run is being written, and every table ends with a whole
+   * epoch.
+   */
   public boolean isAtBoundary() {
-    return runningStep == null && (stream == null || stream.isAtBoundary());
+    return runningStep == null && !runs.isBusy() && (stream == null || stream.isAtBoundary());
   }
 
   /** Sets whether the sink task has a connection that can commit. */
@@ -165,43 +168,66 @@ public final class Combiner {
    */
   public void updatePosition(long transactionChangeCount, long maxTableChangeCount) {
     this.transactionChangeCount = transactionChangeCount;
-    if (runningStep != null) {
+    if (runningStep != null || runs.isBusy()) {
       return;
     }
     if (stream != null && stream.skipEmptyEpochs()) {
       recordScan(stream);
     }
     long limitBytes = pool.computeLimitBytes(this);
-    double startLimitBytes = Math.max(1, MAX_START_FRACTION * (double) limitBytes);
     if (isAtBoundary()) {
-      if (failedEpochs == null) {
-        boolean wasPipelined = passes.isPipelined();
-        updatePass(startLimitBytes);
-        if (passes.isPipelined() != wasPipelined) {
-          LOG.debug("Vnodes {} use pipelined passes: {}", backlog.getVnodes(), !wasPipelined);
-        }
-      }
+      discardLostRuns(/* includesSealed= */ !connected);
       discardTables(limitBytes);
     }
-    VnodeRange vnodes = backlog.getVnodes();
     LongSummaryStatistics changeCounts =
-        backlog.summarizeValues(vnodes, vnode -> vnode.getOpenSize().changeCount());
+        backlog.summarizeValues(vnode -> vnode.getOpenSize().changeCount());
     long nowNanos = context.loop().getNanoTime();
     oldestTableNanos =
-        nowNanos - backlog.summarizeValues(vnodes, vnode -> vnode.getAgeNanos(nowNanos)).getMax();
-    allocatedBytes = sumAllocatedBytes(vnodes);
+        nowNanos - backlog.summarizeValues(vnode -> vnode.getAgeNanos(nowNanos)).getMax();
+    allocatedBytes = sumAllocatedBytes();
+    hasSections = backlog.hasSections();
+    hasChanges = allocatedBytes > 0 || hasSections;
     openChangeCount = changeCounts.getSum();
-    full =
-        evicted
-            || (connected && backlog.hasGaps())
-            || allocatedBytes >= startLimitBytes
-            || changeCounts.getMax() >= maxTableChangeCount
+    double startLimitBytes = runPolicy.computeStartLimitBytes(limitBytes, hasSections);
+    boolean isBlocked =
+        (connected && (backlog.hasGaps() || changeCounts.getMax() >= maxTableChangeCount))
             || (openChangeCount >= transactionChangeCount
                 && !repeats.hasRepeatingKeys(allocatedBytes / startLimitBytes));
+    if (isBlocked || !mayWriteRuns()) {
+      runs.cancelRound();
+    } else if (isAtBoundary() && !runs.hasRound()) {
+      planRound(limitBytes, startLimitBytes);
+    }
+    full =
+        isBlocked
+            || (!runs.hasRound()
+                && ((evicted && !mayWriteRuns())
+                    || allocatedBytes >= startLimitBytes
+                    || changeCounts.getMax() >= maxTableChangeCount));
   }
 
-  /** Starts the next step if its blocks have arrived, and the reads of later blocks. */
+  /**
+   * Drops the changes in runs that are lost, and those after them. Needs a boundary.
+   *
+   * @param includesSealed false if a transaction may be open
+   */
+  public void discardLostRuns(boolean includesSealed) {
+    if (runs.discardLostSections(includesSealed)) {
+      closeStream();
+    }
+  }
+
+  /**
+   * Starts the next run or the next step if its blocks have arrived, and the reads of later blocks.
+   */
   public void resumeReading() {
+    if (runs.hasRound() && isAtBoundary()) {
+      runs.writeRun(MergeSizes.fromLimit(pool.computeLimitBytes(this)));
+      return;
+    }
+    if (runs.isBusy()) {
+      return;
+    }
     if (!connected && full && isAtBoundary()) {
       // A stream may hold the memory for large blocks, which other sinks need during the outage.
       closeStream();
@@ -210,7 +236,7 @@ public final class Combiner {
     if (stream == null) {
       long lastEpoch = failedEpochs == null ? Long.MAX_VALUE : failedEpochs.first() - 1;
       StreamRange range =
-          backlog.describeRows(passes.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
+          backlog.describeRows(backlog.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
       stream = new EpochStream(log, inputColumns, range, () -> onChange.accept(0));
     }
     if (runningStep != null || (full && stream.isAtBoundary())) {
@@ -243,7 +269,7 @@ public final class Combiner {
     if (full
         || hasStopped()
         || backlog.hasSealedTables()
-        || hasTablesOfEarlierPass()
+        || findVnodesAhead().isPresent()
         || (log.isHeldAtBarrier() && !hasUnreadRows())) {
       return Urgency.BLOCKED;
     }
@@ -252,11 +278,21 @@ public final class Combiner {
 
   /** See {@link CombinedBacklog#selectTables}. Needs a boundary, and no gap. */
   public CombinedBacklog.Selection selectTables(long maxChangeCount, int maxTableCount) {
-    boolean hasEarlierPass = hasTablesOfEarlierPass();
-    return backlog.selectTables(
-        vnode -> !hasEarlierPass || !passes.getVnodes().contains(vnode.getVnode()),
-        maxChangeCount,
-        maxTableCount);
+    return backlog.selectTables(findVnodesAhead().orElse(_ -> true), maxChangeCount, maxTableCount);
+  }
+
+  /** Starts to provide the changes of {@code selection}. Progress counts as an event. */
+  public SelectedChanges openChanges(CombinedBacklog.Selection selection, boolean keepsLogOrder) {
+    return runs.openChanges(
+        selection.getChanges(), MergeSizes.fromLimit(pool.computeLimitBytes(this)), keepsLogOrder);
+  }
+
+  /** Records that a transaction has committed {@code selection}. */
+  public void commitTables(CombinedBacklog.Selection selection) {
+    backlog.commitTables(selection);
+    if (selection.getChanges().stream().anyMatch(changes -> !changes.sections().isEmpty())) {
+      runs.recordUse();
+    }
   }
 
   /**
@@ -271,9 +307,9 @@ public final class Combiner {
    * {@link #resumeReading}. Needs a boundary.
    */
   public Optional<StreamRange> takeGap() {
-    VnodeRange vnodes = passes.getVnodes();
+    VnodeRange vnodes = backlog.getVnodes();
     if (failedEpochs != null
-        && backlog.summarizeValues(vnodes, vnode -> vnode.getCommitted().epoch()).getMin()
+        && backlog.summarizeValues(vnode -> vnode.getCommitted().epoch()).getMin()
             >= failedEpochs.last()) {
       failedEpochs = null;
       closeStream();
@@ -306,16 +342,18 @@ public final class Combiner {
     return stream == null ? null : stream.getReadFailure();
   }
 
-  /**
-   * Returns whether a pipelined pass, or rows that have left the log's tail, are still to be read.
-   */
+  /** Returns whether rows that precede the log's tail or the adoption of runs are still unread. */
   public boolean isCatchingUp() {
-    long scannedEpoch = getScannedEpoch();
-    return (log.isHistorical(scannedEpoch + 1) || passes.hasPipelinedRows(scannedEpoch))
-        && hasUnreadRows();
+    long epoch = getScannedEpoch() + 1;
+    return (log.isHistorical(epoch) || epoch <= runs.getAdoptionEpoch()) && hasUnreadRows();
   }
 
-  /** Returns false only if this pass has read every epoch that may be read. */
+  /** Returns whether some changes are not in memory. */
+  public boolean hasSections() {
+    return hasSections;
+  }
+
+  /** Returns false only if it has read every epoch that may be read. */
   public boolean hasUnreadRows() {
     return getScannedEpoch() < log.findLastReadableEpoch().orElse(Long.MAX_VALUE);
   }
@@ -327,8 +365,7 @@ public final class Combiner {
 
   /** Returns the age of the oldest table, or 0. */
   public Duration getTableAge() {
-    return Duration.ofNanos(
-        allocatedBytes == 0 ? 0 : context.loop().getNanoTime() - oldestTableNanos);
+    return Duration.ofNanos(hasChanges ? context.loop().getNanoTime() - oldestTableNanos : 0);
   }
 
   /** Stops reading, and leaves the tables to the pool once no step is running. */
@@ -341,7 +378,12 @@ public final class Combiner {
     if (runningStep == null) {
       closeStream();
       setConnected(true);
-      pool.removeCombiner(this, kind, backlog.listBacklogs(backlog.getVnodes()));
+      context
+          .loop()
+          .handleOutcome(
+              runs.closeRuns(),
+              _ -> pool.removeCombiner(this, kind, backlog.listBacklogs()),
+              _ -> {});
     }
   }
 
@@ -360,9 +402,10 @@ public final class Combiner {
       requireNonNull(stream).finishStep(blocks);
       recordScan(stream);
       repeats.recordGrowth(step.getGrowth(), Math.max(transactionChangeCount, openChangeCount / 8));
-      vnodesPerBlock = blocks.computeVnodesPerBlock().orElse(vnodesPerBlock);
     } else {
-      failedEpochs = new FailedEpochs(blocks.getFirstEpoch(), blocks.getLastEpoch());
+      if (step.fitsInMemory() || !mayWriteRuns() || !runPolicy.tryLowerStartLimit()) {
+        failedEpochs = new FailedEpochs(blocks.getFirstEpoch(), blocks.getLastEpoch());
+      }
       closeStream();
     }
     if (closed) {
@@ -374,7 +417,7 @@ public final class Combiner {
 
   private void recordScan(EpochStream current) {
     TruncationPoints points = current.getPosition();
-    for (VnodeBacklog vnode : backlog.listBacklogs(passes.getVnodes())) {
+    for (VnodeBacklog vnode : backlog.listBacklogs()) {
       vnode.recordScan(VnodePosition.fromMessage(points, vnode.getVnode()));
     }
   }
@@ -386,65 +429,57 @@ public final class Combiner {
   private void discardTables(long limitBytes) {
     long lastReadableEpoch = log.findLastReadableEpoch().orElse(Long.MAX_VALUE);
     // A connected sink task frees memory by committing.
-    long excessBytes = connected ? 0 : sumAllocatedBytes(backlog.getVnodes()) - limitBytes;
-    for (VnodeBacklog vnode : backlog.listBacklogs(backlog.getVnodes()).reversed()) {
+    long excessBytes = connected ? 0 : sumAllocatedBytes() - limitBytes;
+    if (excessBytes > 0
+        && mayWriteRuns()
+        && runPolicy.needsEviction((double) limitBytes, connected)) {
+      excessBytes = 0;
+    }
+    for (VnodeBacklog vnode : backlog.listBacklogs().reversed()) {
       boolean passesBarrier =
-          (vnode.hasTables() || vnode.hasGap()) && vnode.getScanned().epoch() > lastReadableEpoch;
-      if (passesBarrier || (vnode.hasTables() && excessBytes > 0)) {
+          (vnode.hasChanges() || vnode.hasGap()) && vnode.getScanned().epoch() > lastReadableEpoch;
+      if (passesBarrier || (vnode.getAllocatedBytes() > 0 && excessBytes > 0)) {
         evicted |= excessBytes > 0;
         excessBytes -= vnode.getAllocatedBytes();
-        vnode.discardTables();
+        vnode.discardOpenTable();
+        if (passesBarrier || vnode.getAllocatedBytes() > 0) {
+          vnode.discardChanges();
+        }
         closeStream();
       }
     }
   }
 
-  private void updatePass(double limitBytes) {
-    long lastReadableEpoch = log.findLastReadableEpoch().orElse(0);
-    // With 0 bytes, unique keys would count as repeating.
-    long tableBytes = Math.max(1, sumAllocatedBytes(backlog.getVnodes()));
-    if (connected
-        && vnodesPerBlock > 0
-        && hasLongBacklog(lastReadableEpoch)
-        && repeats.hasRepeatingKeys(tableBytes / limitBytes)) {
-      passes.startPipeline(vnodesPerBlock, lastReadableEpoch).ifPresent(this::removeFromPass);
-    }
-    while (sumAllocatedBytes(passes.getVnodes()) >= limitBytes
-        && passes.canNarrow()
-        && hasRepeatingKeys()
-        && (!connected || isCatchingUp())) {
-      removeFromPass(passes.narrowPass(lastReadableEpoch));
-    }
-    // The loop ends at the first pass that has rows to read.
-    boolean hasUnreadVnodes =
-        backlog.summarizeValues(backlog.getVnodes(), vnode -> vnode.getScanned().epoch()).getMin()
-            < lastReadableEpoch;
-    while ((connected || passes.isPipelined())
-        && hasUnreadVnodes
-        && passes.advancePass(
-            getScannedEpoch(),
-            sumAllocatedBytes(passes.getVnodes()) / limitBytes,
-            lastReadableEpoch)) {
-      closeStream();
+  /** A sink task that keeps up writes none. */
+  private boolean mayWriteRuns() {
+    return runs.canWrite()
+        && (!connected || hasSections || isCatchingUp())
+        && failedEpochs == null
+        && repeats.hasRepeatingKeys(1);
+  }
+
+  private void planRound(long limitBytes, double startLimitBytes) {
+    if (runPolicy.needsEviction(startLimitBytes, connected)) {
+      runs.startRound(/* evictsTables= */ true);
+    } else if ((!connected || isCatchingUp())
+        && runPolicy.needsSnapshot(
+            limitBytes, Math.min(runs.getRoundAgeNanos(), getTableAge().toNanos()))) {
+      runs.startRound(/* evictsTables= */ false);
     }
   }
 
-  private void removeFromPass(VnodeRange vnodes) {
-    closeStream();
-    backlog.listBacklogs(vnodes).forEach(VnodeBacklog::discardOpenTable);
-  }
-
-  /** Estimates the unread rows from the next epoch, and compares them with those of the tables. */
-  private boolean hasLongBacklog(long lastReadableEpoch) {
-    if (stream == null || stream.getNextRowCount() == 0 || !isCatchingUp()) {
-      return false;
-    }
-    long openRowCount =
-        backlog.summarizeValues(passes.getVnodes(), VnodeBacklog::countOpenRows).getSum();
-    return stream.getNextRowCount()
-            * (lastReadableEpoch - getScannedEpoch())
-            / MIN_PIPELINED_BACKLOG_FACTOR
-        >= Math.max(openRowCount, transactionChangeCount);
+  /**
+   * Selects the vnodes with changes that the stream will not reach soon, because it reads others
+   * again, if there are any.
+   */
+  private Optional<Predicate<VnodeBacklog>> findVnodesAhead() {
+    long streamEpoch = getScannedEpoch();
+    long middleEpoch = (streamEpoch + log.findLastReadableEpoch().orElse(streamEpoch)) / 2;
+    Predicate<VnodeBacklog> isAhead =
+        vnode ->
+            vnode.getScanned().epoch() > middleEpoch + 1 && vnode.hasChanges() && !vnode.hasGap();
+    return Optional.of(isAhead)
+        .filter(_ -> isCatchingUp() && backlog.listBacklogs().stream().anyMatch(isAhead));
   }
 
   /** Returns whether the stream has reached failed epochs or an invalid index. */
@@ -453,23 +488,12 @@ public final class Combiner {
         || (stream != null && stream.getScanFailure() != null);
   }
 
-  private boolean hasTablesOfEarlierPass() {
-    return backlog.listBacklogs(backlog.getVnodes()).stream()
-        .anyMatch(
-            vnode ->
-                vnode.hasTables()
-                    && !vnode.hasGap()
-                    && !passes.getVnodes().contains(vnode.getVnode()));
-  }
-
   private long getScannedEpoch() {
-    return backlog
-        .summarizeValues(passes.getVnodes(), vnode -> vnode.getScanned().epoch())
-        .getMin();
+    return backlog.summarizeValues(vnode -> vnode.getScanned().epoch()).getMin();
   }
 
-  private long sumAllocatedBytes(VnodeRange range) {
-    return backlog.summarizeValues(range, VnodeBacklog::getAllocatedBytes).getSum();
+  private long sumAllocatedBytes() {
+    return backlog.summarizeValues(VnodeBacklog::getAllocatedBytes).getSum();
   }
 
   private void closeStream() {
@@ -477,7 +501,7 @@ public final class Combiner {
       stream.stopReading();
       stream.releaseMemory(Runnable::run);
       stream = null;
-      backlog.listBacklogs(backlog.getVnodes()).forEach(VnodeBacklog::discardPartialTable);
+      backlog.listBacklogs().forEach(VnodeBacklog::discardPartialTable);
     }
   }
 }

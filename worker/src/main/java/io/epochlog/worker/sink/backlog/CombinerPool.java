@@ -45,6 +45,7 @@ public final class CombinerPool {
   private final Map<ParkedVnode, VnodeBacklog> parked = new HashMap<>();
   private final Set<Combiner> combiners = new LinkedHashSet<>();
   private long parkedBytes;
+  private boolean areRunsEnabled;
   private ScheduledTask expiry = () -> {};
 
   /** Creates a pool whose threads start on demand. */
@@ -61,6 +62,15 @@ public final class CombinerPool {
             combiners.stream().map(Combiner::getKind),
             parked.keySet().stream().map(ParkedVnode::kind))
         .anyMatch(kind -> kind.sinkId().equals(sinkId));
+  }
+
+  /** Sets whether the cluster's feature level allows runs. */
+  public void setRunsEnabled(boolean areEnabled) {
+    areRunsEnabled = areEnabled;
+  }
+
+  boolean areRunsEnabled() {
+    return areRunsEnabled;
   }
 
   ReaderContext getContext() {
@@ -94,7 +104,7 @@ public final class CombinerPool {
   void removeCombiner(Combiner combiner, TableKind kind, List<VnodeBacklog> backlogs) {
     combiners.remove(combiner);
     for (VnodeBacklog backlog : backlogs) {
-      if (backlog.hasTables()) {
+      if (backlog.hasChanges()) {
         parked.put(new ParkedVnode(kind, backlog.getVnode()), backlog);
       }
     }

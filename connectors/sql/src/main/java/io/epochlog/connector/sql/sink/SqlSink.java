@@ -100,6 +100,12 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
             : requireNonNull(options.aggregation()));
   }
 
+  /** An upsert's table may take two spellings for one key. Merges commute even then. */
+  @Override
+  default boolean acceptsKeysInAnyOrder() {
+    return getSqlOptions().mode() != WriteMode.UPSERT;
+  }
+
   @Override
   default Optional<String> getTableName() {
     return Optional.of(getSqlOptions().table().toLowerCase().name());
