@@ -20,6 +20,7 @@ import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,7 @@ class CheckpointTest {
     coordinator.sendReport(replayed);
     JobStatus job = coordinator.getJob();
     assertThat(job.getRejectedReports()).isEqualTo(1);
-    assertThat(job.getCommittedEpoch()).isGreaterThan(delayed.getPhase().getEpoch() + 1);
+    assertThat(job.getCommittedEpoch()).isEqualTo(delayed.getPhase().getEpoch());
     assertThat(job.getLastCheckpoint().getCompletedAtMs() - job.getLastCheckpoint().getDueAtMs())
         .isBetween(1600L, 1700L);
   }
@@ -178,7 +179,9 @@ class CheckpointTest {
     coordinator.runFor(Duration.ofSeconds(2));
 
     assertThat(coordinator.getAssignments("worker-1").getWritersList()).isEmpty();
-    assertThat(coordinator.getAssignments("worker-0").getWriters(0).getActorsCount()).isEqualTo(4);
+    assertThat(coordinator.getAssignments("worker-0").getWritersList())
+        .flatMap(WriterAssignment::getActorsList)
+        .hasSize(4);
   }
 
   @Test

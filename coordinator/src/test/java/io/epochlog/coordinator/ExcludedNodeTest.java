@@ -102,6 +102,7 @@ class ExcludedNodeTest {
   private List<String> listPlannedWorkerIds() {
     return coordinator.getState().getJob("job").getWriters().getPlan().getGroupsList().stream()
         .map(group -> group.getWorker().getNodeId())
+        .distinct()
         .toList();
   }
 

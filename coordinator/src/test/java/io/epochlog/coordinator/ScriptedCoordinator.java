@@ -61,6 +61,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -320,28 +321,44 @@ final class ScriptedCoordinator {
   }
 
   WriterId getWriterId(String nodeId) {
+    return getWriterId(nodeId, getNewestWriter(nodeId));
+  }
+
+  private static WriterId getWriterId(String nodeId, WriterAssignment writer) {
     return WriterId.newBuilder()
         .setLogId(LOG_ID)
         .setWorker(getWorker(nodeId))
-        .setGeneration(getAssignments(nodeId).getWriters(0).getStartPhase().getGeneration())
+        .setGeneration(writer.getStartPhase().getGeneration())
         .build();
+  }
+
+  /** The methods that name only a worker act for this one of its groups. */
+  private WriterAssignment getNewestWriter(String nodeId) {
+    return Collections.max(
+        getAssignments(nodeId).getWritersList(),
+        Comparator.comparingLong(writer -> writer.getStartPhase().getGeneration()));
   }
 
   void reportStart() {
     for (String nodeId : liveWorkers) {
-      WriterAssignment writer = getAssignments(nodeId).getWriters(0);
-      sendReport(
-          ReportPhaseRequest.newBuilder()
-              .setPhase(writer.getStartPhase())
-              .setWorker(getWorker(nodeId))
-              .addAllActors(writer.getActorsList()));
+      for (WriterAssignment writer : getAssignments(nodeId).getWritersList()) {
+        sendReport(
+            ReportPhaseRequest.newBuilder()
+                .setPhase(writer.getStartPhase())
+                .setWorker(getWorker(nodeId))
+                .addAllActors(writer.getActorsList()));
+      }
     }
   }
 
   PollWriterResponse pollWriter(String nodeId) {
+    return pollWriter(getWriterId(nodeId));
+  }
+
+  PollWriterResponse pollWriter(WriterId writer) {
     PollWriterRequest.Builder poll =
         PollWriterRequest.newBuilder()
-            .setWriter(getWriterId(nodeId))
+            .setWriter(writer)
             .setPollNumber(++pollNumber)
             .setUnfinishedSplitCount(1)
             .setBarrierEpoch(getJob().getCommittedEpoch());
@@ -350,11 +367,15 @@ final class ScriptedCoordinator {
 
   /** Waits for the next barrier, and returns a worker's report of an empty segment for it. */
   ReportPhaseRequest.Builder awaitBarrier(String nodeId) {
-    long epoch = pollWriter(nodeId).getBarrierEpoch();
+    return awaitBarrier(nodeId, getNewestWriter(nodeId));
+  }
+
+  ReportPhaseRequest.Builder awaitBarrier(String nodeId, WriterAssignment writer) {
+    WriterId writerId = getWriterId(nodeId, writer);
+    long epoch = pollWriter(writerId).getBarrierEpoch();
     for (int attempt = 0; attempt < 20 && epoch <= getJob().getCommittedEpoch(); attempt++) {
-      epoch = pollWriter(nodeId).getBarrierEpoch();
+      epoch = pollWriter(writerId).getBarrierEpoch();
     }
-    WriterAssignment writer = getAssignments(nodeId).getWriters(0);
     return ReportPhaseRequest.newBuilder()
         .setPhase(writer.getStartPhase().toBuilder().setKind(PhaseKind.CHECKPOINT).setEpoch(epoch))
         .setWorker(getWorker(nodeId))

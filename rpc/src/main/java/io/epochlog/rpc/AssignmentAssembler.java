@@ -1,5 +1,6 @@
 package io.epochlog.rpc;
 
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.AssignmentIndex;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
@@ -10,18 +11,19 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds a worker's complete assignments from the pages of {@link AssignmentPager}. */
 public final class AssignmentAssembler {
   private final Map<Long, WriterAssignment> writersById = new LinkedHashMap<>();
   private final Map<Long, ReaderAssignment> readersById = new LinkedHashMap<>();
-  private final Map<String, WriterAssignment> appliedWritersByLogId = new LinkedHashMap<>();
+  private List<WriterAssignment> appliedWriters = List.of();
   private List<ReaderAssignment> appliedReaders = List.of();
   private boolean incomplete;
 
   /**
    * Adds the response to a poll that had the last result of {@link #describeReceived}, and returns
-   * what the worker should run. Until the last page, a complete writer replaces its predecessor,
+   * what the worker should run. Until the last page, a complete writer replaces its predecessors,
    * and everything else stays.
    */
   public PollAssignmentsResponse addPage(PollAssignmentsResponse page) {
@@ -39,13 +41,18 @@ public final class AssignmentAssembler {
     incomplete =
         writers.size() < index.getWriterIdsCount()
             || !readersById.keySet().containsAll(index.getReaderIdsList());
-    if (!incomplete) {
-      appliedWritersByLogId.clear();
+    if (incomplete) {
+      appliedWriters =
+          Stream.concat(
+                  appliedWriters.stream().filter(applied -> !isReplaced(applied, writers)),
+                  writers.stream())
+              .toList();
+    } else {
+      appliedWriters = writers;
       appliedReaders = index.getReaderIdsList().stream().map(readersById::get).toList();
     }
-    writers.forEach(writer -> appliedWritersByLogId.put(writer.getStartPhase().getLogId(), writer));
     return PollAssignmentsResponse.newBuilder()
-        .addAllWriters(appliedWritersByLogId.values())
+        .addAllWriters(appliedWriters)
         .addAllReaders(appliedReaders)
         .build();
   }
@@ -57,6 +64,15 @@ public final class AssignmentAssembler {
     writersById.forEach(
         (id, writer) -> index.addWriterIds(id).addSplitCounts(writer.getSplitsCount()));
     return ReceivedAssignments.newBuilder().setIndex(index).setIncomplete(incomplete).build();
+  }
+
+  private static boolean isReplaced(WriterAssignment applied, List<WriterAssignment> writers) {
+    VnodeRange vnodes = VnodeRanges.fromMessage(applied.getVnodes());
+    return writers.stream()
+        .filter(
+            writer -> writer.getStartPhase().getLogId().equals(applied.getStartPhase().getLogId()))
+        .map(writer -> VnodeRanges.fromMessage(writer.getVnodes()))
+        .anyMatch(other -> other.equals(vnodes) || other.overlaps(vnodes));
   }
 
   private List<WriterAssignment> listCompleteWriters(AssignmentIndex index) {

@@ -18,6 +18,7 @@ import io.epochlog.simulation.invariant.CheckpointsMatchSource;
 import io.epochlog.simulation.invariant.CommandsKeepTheirOrder;
 import io.epochlog.simulation.invariant.CommitsMatchEngineCheckpoints;
 import io.epochlog.simulation.invariant.DeletionsLeaveThreeReplicas;
+import io.epochlog.simulation.invariant.FaultsRestartNoOtherGroup;
 import io.epochlog.simulation.invariant.HistoricalReadsObeyBudget;
 import io.epochlog.simulation.invariant.MovesLeaveOtherSinkTasksAlone;
 import io.epochlog.simulation.invariant.NoInternalErrors;
@@ -117,6 +118,7 @@ final class Simulation {
             new ReleaseFollowsRetention(world),
             new ReadersResumeAtTruncation(world),
             new MovesLeaveOtherSinkTasksAlone(world),
+            new FaultsRestartNoOtherGroup(world),
             new BacklogStaysWithinCap(world),
             new DeletionsLeaveThreeReplicas(world),
             new RepairsKeepTheReserve(world),

@@ -83,7 +83,8 @@ final class SteadyLoad implements Observer {
     if (command.hasCommitCheckpoint()) {
       checkpointMillis.add(admin.getWallTimeMillis() - command.getCommitCheckpoint().getDueAtMs());
     }
-    if (command.hasStartGeneration() && command.getStartGeneration().getSinkId().isEmpty()) {
+    if (command.hasReplaceGroups()
+        || (command.hasStartGeneration() && command.getStartGeneration().getSinkId().isEmpty())) {
       for (String nodeId : world.getMetadata().getWorkers().keySet()) {
         if (!hasWriters(nodeId)) {
           unplannedWorkerIds.add(nodeId);

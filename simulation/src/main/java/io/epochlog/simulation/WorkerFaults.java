@@ -6,6 +6,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.fake.FakeNetwork.LinkConditions;
+import io.epochlog.simulation.invariant.FaultsRestartNoOtherGroup;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
@@ -162,6 +163,9 @@ final class WorkerFaults {
             .findFirst()
             .orElseThrow();
     LOG.info("FAULT {} of {}", kind, nodeId);
+    FaultsRestartNoOtherGroup restarts = new FaultsRestartNoOtherGroup(world);
+    world.addObserver(restarts);
+    restarts.protectGroups(log, nodeId);
     startFault(worker);
     if (kind.compareTo(Kind.EVERY_DISK_SLOW) >= 0) {
       requireNoAlarm(load.runFor(Duration.ofSeconds(40)));
@@ -175,6 +179,7 @@ final class WorkerFaults {
       require("RepairedWorkerReturns", load.isInUse(nodeId), repaired);
       require("ReturnNeedsNoRollback", repaired.rollbackCount() == 0, repaired);
     }
+    restarts.releaseGroups();
   }
 
   /** Starts the longest probation, and returns its first seconds. */

@@ -50,16 +50,26 @@ public final class ExtentVerifier {
     return result;
   }
 
+  /** Makes one check of {@link #verifyExtents}, which began at {@code startActiveNanos}. */
+  public boolean areConfirmed(List<BlobExtent> extents, long startActiveNanos) {
+    return extents.stream().allMatch(extent -> isConfirmed(extent, startActiveNanos));
+  }
+
+  /**
+   * Precedes the commit, so that no sweep sees the new lengths without knowing that they are new.
+   */
+  public void recordGrowth(List<BlobExtent> extents) {
+    nodes.recordGrowth(extents);
+  }
+
   private void checkExtents(
       List<BlobExtent> extents, long startActiveNanos, CompletableFuture<Void> result) {
     try {
       if (term.isStopped()) {
         throw Term.createNotLeaderError();
       }
-      if (extents.stream().allMatch(extent -> isConfirmed(extent, startActiveNanos))) {
-        // Before the commit, so that no sweep sees the new lengths without knowing that they are
-        // new.
-        nodes.recordGrowth(extents);
+      if (areConfirmed(extents, startActiveNanos)) {
+        recordGrowth(extents);
         result.complete(null);
       } else {
         term.getLoop()

@@ -7,7 +7,6 @@ import io.epochlog.rpc.proto.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -84,7 +83,6 @@ public final class NodeHealth {
   private final Map<String, Long> heartbeatNanos = new HashMap<>();
   private final Map<String, Long> diskNanos = new HashMap<>();
   private final Map<String, Integer> foreignCpuPercents = new HashMap<>();
-  private final Set<String> unbalancedLogIds = new HashSet<>();
   private List<String> upWorkerIds = List.of();
   private long version;
   private boolean leaderCutOff;
@@ -326,19 +324,6 @@ public final class NodeHealth {
         && countExcludedWorkers() > getMaxExcludedCount()
         && !hasRepeatedFailure(nodeId)) {
       readmitNode(nodeId, "it has passed a probe, and too many workers are excluded");
-    }
-  }
-
-  /** Returns whether one of a log's writers cannot keep up with more than its share of the load. */
-  public boolean isUnbalanced(String logId) {
-    return unbalancedLogIds.contains(logId);
-  }
-
-  void setUnbalanced(String logId, boolean unbalanced) {
-    if (unbalanced) {
-      unbalancedLogIds.add(logId);
-    } else {
-      unbalancedLogIds.remove(logId);
     }
   }
 

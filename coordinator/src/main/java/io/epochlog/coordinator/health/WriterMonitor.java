@@ -33,51 +33,52 @@ public final class WriterMonitor {
 
   private static final long SLOW_DATA_EXPIRY_NANOS = Duration.ofMinutes(2).toNanos();
 
-  private record Verdict(String nodeId, VnodeRange vnodes, long timeNanos) {}
+  /** Workers whose missing writers must be replaced. */
+  public record Timeout(List<String> nodeIds, String cause) {}
+
+  private record Verdict(String nodeId, List<VnodeRange> vnodes, long timeNanos) {}
 
   /** Vnodes that have been slow on two workers. Their writer may take twice {@code delayNanos}. */
   private record SlowData(VnodeRange vnodes, long delayNanos, long lastSeenNanos) {}
 
   private final NodeHealth health;
-  private final String logId;
   private final long maxPhaseNanos;
   private final SlownessScores scores;
   private final IngestCapacity capacity = new IngestCapacity();
   private final Map<String, WriterSample> samples = new LinkedHashMap<>();
   private final List<Verdict> verdicts = new ArrayList<>();
   private final List<SlowData> slowData = new ArrayList<>();
-  private Map<String, VnodeRange> writers = Map.of();
+  private Map<String, List<VnodeRange>> writers = Map.of();
   private long checkpointCount;
   private long phaseStartNanos;
   private long lastBlockedNanos;
   private long epochNanos;
   private long peerDelayNanos;
   private int consecutiveMissCount;
-  private long rebalanceIntervalNanos = Duration.ofSeconds(30).toNanos();
-  private long nextRebalanceNanos;
 
   /** Creates a monitor whose deadlines are at most {@code maxPhaseDuration}. */
-  public WriterMonitor(NodeHealth health, String logId, Duration maxPhaseDuration) {
+  public WriterMonitor(NodeHealth health, Duration maxPhaseDuration) {
     this.health = health;
-    this.logId = logId;
     this.scores = new SlownessScores(health);
     this.maxPhaseNanos = maxPhaseDuration.toNanos();
   }
 
-  /** Opens the start phase of a generation, with the vnodes of each worker by node id. */
-  public void startGeneration(Map<String, VnodeRange> plannedWriters) {
+  /** Opens the start phase of new groups, with the vnodes of each worker by node id. */
+  public void startGeneration(Map<String, List<VnodeRange>> plannedWriters) {
     writers = plannedWriters;
     checkpointCount = 0;
     samples.clear();
     phaseStartNanos = health.getNanoTime();
-    health.setUnbalanced(logId, false);
   }
 
-  /** Opens a checkpoint whose barrier follows the previous one by {@code sincePreviousNanos}. */
-  public void openCheckpoint(long sincePreviousNanos) {
+  /**
+   * Opens a checkpoint whose barrier follows the previous one by {@code sincePreviousNanos}, and
+   * whose deadline counts from {@code startNanos} of the health model's clock.
+   */
+  public void openCheckpoint(long sincePreviousNanos, long startNanos) {
     checkpointCount++;
     samples.clear();
-    phaseStartNanos = health.getNanoTime();
+    phaseStartNanos = startNanos;
     epochNanos = Math.max(1, sincePreviousNanos);
   }
 
@@ -96,11 +97,12 @@ public final class WriterMonitor {
   }
 
   /**
-   * Returns why the open phase should be abandoned, and excludes the workers that are to blame.
+   * Returns the workers that the open phase should wait for no longer, and excludes those that are
+   * to blame.
    *
    * @param canUpload false if a new generation would wait for blob nodes just as long
    */
-  public Optional<String> checkDeadline(boolean canUpload) {
+  public Optional<Timeout> checkDeadline(boolean canUpload) {
     long elapsedNanos = health.getNanoTime() - phaseStartNanos;
     lastBlockedNanos = canUpload ? lastBlockedNanos : health.getNanoTime();
     if (samples.size() == writers.size()
@@ -124,7 +126,7 @@ public final class WriterMonitor {
       }
     }
     if (!silentIds.isEmpty()) {
-      return Optional.of(silentIds + " sent no report and no heartbeat");
+      return Optional.of(new Timeout(silentIds, silentIds + " sent no report and no heartbeat"));
     }
     // No writer is to blame for the time without blob nodes.
     long uploadNanos = Math.min(elapsedNanos, health.getNanoTime() - lastBlockedNanos);
@@ -136,7 +138,8 @@ public final class WriterMonitor {
       }
       if (missingIds.stream()
           .allMatch(id -> health.isExcluded(id) && health.hasAlternativeTo(id))) {
-        return Optional.of(missingIds + " did not report, and are excluded");
+        return Optional.of(
+            new Timeout(missingIds, missingIds + " did not report, and are excluded"));
       }
     }
     if (uploadNanos <= computeDeadlineNanos(missingIds, peers.size())) {
@@ -161,7 +164,7 @@ public final class WriterMonitor {
       }
     }
     consecutiveMissCount++;
-    return Optional.of(missingIds + " " + cause);
+    return Optional.of(new Timeout(missingIds, missingIds + " " + cause));
   }
 
   /**
@@ -209,9 +212,8 @@ public final class WriterMonitor {
   /** A slow worker first gets less work, and is excluded if that does not help. */
   private void applyFinding(SlownessScores.Finding finding) {
     String nodeId = finding.sample().nodeId();
-    if (finding.severity() == SlownessScores.Severity.OVERLOADED) {
-      requestRebalance();
-    } else if (health.hasAlternativeTo(nodeId)
+    if (finding.severity() != SlownessScores.Severity.OVERLOADED
+        && health.hasAlternativeTo(nodeId)
         && !attributeToData(nodeId, finding.sample().delayNanos())) {
       rememberVerdict(nodeId);
       if (finding.severity() == SlownessScores.Severity.VERY_SLOW
@@ -220,15 +222,6 @@ public final class WriterMonitor {
       } else {
         health.reduceWeight(nodeId, finding.relativeRate(), finding.evidence());
       }
-    }
-  }
-
-  /** The interval doubles, because no plan can divide one hot split. */
-  private void requestRebalance() {
-    if (health.getNanoTime() >= nextRebalanceNanos) {
-      rebalanceIntervalNanos = Math.min(2 * rebalanceIntervalNanos, Probation.HISTORY_NANOS);
-      nextRebalanceNanos = health.getNanoTime() + rebalanceIntervalNanos;
-      health.setUnbalanced(logId, true);
     }
   }
 
@@ -242,19 +235,19 @@ public final class WriterMonitor {
    * is none or its probes confirm that verdict.
    */
   private boolean attributeToData(String nodeId, long delayNanos) {
-    VnodeRange vnodes = getVnodes(nodeId);
     for (Verdict earlier : verdicts) {
+      Optional<VnodeRange> shared =
+          earlier.vnodes().stream()
+              .flatMap(vnodes -> findSharedVnodes(nodeId, vnodes).stream())
+              .findFirst();
       if (!earlier.nodeId().equals(nodeId)
-          && earlier.vnodes().overlaps(vnodes)
+          && shared.isPresent()
           && health.getNanoTime() - earlier.timeNanos() < MOVE_NANOS
           && !health.hasLastProbeFailed(earlier.nodeId())) {
-        VnodeRange shared =
-            new VnodeRange(
-                Math.max(vnodes.start(), earlier.vnodes().start()),
-                Math.min(vnodes.end(), earlier.vnodes().end()));
-        slowData.add(new SlowData(shared, delayNanos, health.getNanoTime()));
+        slowData.add(new SlowData(shared.orElseThrow(), delayNanos, health.getNanoTime()));
         verdicts.remove(earlier);
-        health.clearWorker(earlier.nodeId(), "vnodes " + shared + " are also slow on " + nodeId);
+        health.clearWorker(
+            earlier.nodeId(), "vnodes " + shared.orElseThrow() + " are also slow on " + nodeId);
         return true;
       }
     }
@@ -268,7 +261,7 @@ public final class WriterMonitor {
     }
     slowData.replaceAll(
         data ->
-            data.vnodes().overlaps(getVnodes(sample.nodeId()))
+            findSharedVnodes(sample.nodeId(), data.vnodes()).isPresent()
                 ? new SlowData(data.vnodes(), data.delayNanos(), health.getNanoTime())
                 : data);
     return true;
@@ -276,13 +269,24 @@ public final class WriterMonitor {
 
   private long findDataDelayNanos(String nodeId) {
     return slowData.stream()
-        .filter(data -> data.vnodes().overlaps(getVnodes(nodeId)))
+        .filter(data -> findSharedVnodes(nodeId, data.vnodes()).isPresent())
         .mapToLong(SlowData::delayNanos)
         .max()
         .orElse(0);
   }
 
-  private VnodeRange getVnodes(String nodeId) {
+  /** Returns a part of {@code vnodes} that the worker {@code nodeId} writes. */
+  private Optional<VnodeRange> findSharedVnodes(String nodeId, VnodeRange vnodes) {
+    return getVnodes(nodeId).stream()
+        .filter(vnodes::overlaps)
+        .map(
+            own ->
+                new VnodeRange(
+                    Math.max(own.start(), vnodes.start()), Math.min(own.end(), vnodes.end())))
+        .findFirst();
+  }
+
+  private List<VnodeRange> getVnodes(String nodeId) {
     return requireNonNull(writers.get(nodeId));
   }
 }

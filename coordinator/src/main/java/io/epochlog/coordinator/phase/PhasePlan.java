@@ -4,50 +4,70 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
-import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
-import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** The actors of one generation, whose ranges are disjoint and cover every vnode. Immutable. */
+/** The actors that a phase waits for, with distinct ids and disjoint ranges. Immutable. */
 public final class PhasePlan {
-  /** Where an actor runs and what it owns. */
-  public record PlannedActor(WorkerIdentity worker, VnodeRangeMessage vnodes) {}
+  /**
+   * Where an actor runs and what it owns.
+   *
+   * @param generation the generation that it reports in, or 0 for that of the phase
+   */
+  record PlannedActor(WorkerIdentity worker, VnodeRangeMessage vnodes, long generation) {}
 
-  private final List<PlannedActor> actors = new ArrayList<>();
+  private final Map<Integer, PlannedActor> actorsById = new HashMap<>();
 
   /**
-   * Indexes {@code plan}.
+   * Indexes {@code plan}, all of whose actors report in the generation of the phase.
    *
-   * @throws IllegalArgumentException unless actor ids count from 0, and their ranges are adjacent
+   * @throws IllegalArgumentException unless actor ids are distinct, and their ranges are adjacent
    *     and cover {@code vnodeCount} vnodes
    */
   public PhasePlan(Plan plan, int vnodeCount) {
-    int nextVnode = 0;
-    for (ActorGroup group : plan.getGroupsList()) {
+    this(plan.getGroupsList(), new VnodeRange(0, vnodeCount), _ -> 0);
+  }
+
+  /** Indexes {@code groups}, which cover {@code vnodes} and report in their own generations. */
+  public PhasePlan(List<ActorGroup> groups, VnodeRange vnodes) {
+    this(groups, vnodes, ActorGroup::getGeneration);
+  }
+
+  private PhasePlan(
+      List<ActorGroup> groups, VnodeRange vnodes, ToLongFunction<ActorGroup> getGeneration) {
+    int nextVnode = vnodes.start();
+    for (ActorGroup group : groups) {
       checkArgument(
           group.getActorsCount() > 0, "a group on %s is empty", group.getWorker().getNodeId());
       for (Actor actor : group.getActorsList()) {
         VnodeRange range = VnodeRanges.fromMessage(actor.getVnodes());
         checkArgument(
-            actor.getActorId() == actors.size()
+            actor.getActorId() >= 0
+                && !actorsById.containsKey(actor.getActorId())
                 && range.start() == nextVnode
-                && range.end() <= vnodeCount,
-            "actor %s owns %s; expected actor %s, starting at vnode %s",
+                && range.end() <= vnodes.end(),
+            "actor %s owns %s; expected an unused actor id, starting at vnode %s",
             actor.getActorId(),
             range,
-            actors.size(),
             nextVnode);
-        actors.add(new PlannedActor(group.getWorker(), actor.getVnodes()));
+        actorsById.put(
+            actor.getActorId(),
+            new PlannedActor(
+                group.getWorker(), actor.getVnodes(), getGeneration.applyAsLong(group)));
         nextVnode = range.end();
       }
     }
     checkArgument(
-        nextVnode == vnodeCount, "the plan covers %s of %s vnodes", nextVnode, vnodeCount);
+        nextVnode == vnodes.end(), "the plan covers %s of %s vnodes", nextVnode, vnodes.end());
   }
 
   /** Returns the union of the ranges of a group's actors. */
@@ -59,11 +79,14 @@ public final class PhasePlan {
 
   /** Returns the number of actors, idle ones included. */
   public int getActorCount() {
-    return actors.size();
+    return actorsById.size();
   }
 
-  /** Returns a planned actor. */
-  public PlannedActor getActor(ActorId id) {
-    return actors.get(id.value());
+  Map<Integer, PlannedActor> getActorsById() {
+    return Collections.unmodifiableMap(actorsById);
+  }
+
+  @Nullable PlannedActor findActor(int actorId) {
+    return actorsById.get(actorId);
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * thread.
  *
  * <p>A report carries one payload for all its actors, so it counts for all of them or for none.
- * Nothing removes an actor from the plan: a failure ends the generation, and the phase with it.
+ * Nothing removes an actor from the plan: a failure ends the generation of its group, and the phase
+ * with it.
  */
 public final class PhaseTracker {
   private final PhaseId phase;
@@ -35,7 +36,7 @@ public final class PhaseTracker {
 
   /** Counts {@code report} if its phase, worker incarnation, actors and ranges match the plan. */
   public ReportResult recordReport(ReportPhaseRequest report) {
-    RejectionReason phaseMismatch = findPhaseMismatch(report.getPhase());
+    RejectionReason phaseMismatch = findPhaseMismatch(report);
     if (phaseMismatch != null) {
       return new ReportResult.Rejected(phaseMismatch);
     }
@@ -45,7 +46,7 @@ public final class PhaseTracker {
     BitSet actors = new BitSet();
     int alreadyReportedCount = 0;
     for (Actor actor : report.getActorsList()) {
-      RejectionReason actorMismatch = findActorMismatch(report.getWorker(), actor);
+      RejectionReason actorMismatch = findActorMismatch(report, actor);
       if (actorMismatch != null) {
         return new ReportResult.Rejected(actorMismatch);
       }
@@ -64,7 +65,7 @@ public final class PhaseTracker {
 
   /** Returns whether the reported set equals the planned set. */
   public boolean isComplete() {
-    return reportedActors.nextClearBit(0) == plan.getActorCount();
+    return reportedActors.cardinality() == plan.getActorCount();
   }
 
   /** Returns whether a report of {@code actor} has been counted. */
@@ -75,20 +76,25 @@ public final class PhaseTracker {
   /** Returns the planned actors that have not reported, with their workers. */
   public SortedMap<ActorId, WorkerIdentity> getMissingActors() {
     SortedMap<ActorId, WorkerIdentity> missing = new TreeMap<>();
-    for (int id = reportedActors.nextClearBit(0);
-        id < plan.getActorCount();
-        id = reportedActors.nextClearBit(id + 1)) {
-      missing.put(new ActorId(id), plan.getActor(new ActorId(id)).worker());
-    }
+    plan.getActorsById()
+        .forEach(
+            (id, actor) -> {
+              if (!reportedActors.get(id)) {
+                missing.put(new ActorId(id), actor.worker());
+              }
+            });
     return missing;
   }
 
-  private @Nullable RejectionReason findPhaseMismatch(PhaseId reported) {
+  private @Nullable RejectionReason findPhaseMismatch(ReportPhaseRequest report) {
+    PhaseId reported = report.getPhase();
     if (!reported.getLogId().equals(phase.getLogId())
         || !reported.getSinkId().equals(phase.getSinkId())) {
       return RejectionReason.WRONG_LOG_OR_SINK;
     }
-    if (reported.getGeneration() != phase.getGeneration()) {
+    if (!hasGeneration(
+        report,
+        report.getActorsCount() == 0 ? null : plan.findActor(report.getActors(0).getActorId()))) {
       return RejectionReason.WRONG_GENERATION;
     }
     if (reported.getKindValue() != phase.getKindValue()) {
@@ -97,11 +103,20 @@ public final class PhaseTracker {
     return reported.getEpoch() == phase.getEpoch() ? null : RejectionReason.WRONG_EPOCH;
   }
 
-  private @Nullable RejectionReason findActorMismatch(WorkerIdentity worker, Actor actor) {
-    if (actor.getActorId() < 0 || actor.getActorId() >= plan.getActorCount()) {
+  private boolean hasGeneration(ReportPhaseRequest report, PhasePlan.@Nullable PlannedActor actor) {
+    return report.getPhase().getGeneration()
+        == (actor == null || actor.generation() == 0 ? phase.getGeneration() : actor.generation());
+  }
+
+  private @Nullable RejectionReason findActorMismatch(ReportPhaseRequest report, Actor actor) {
+    PhasePlan.PlannedActor planned = plan.findActor(actor.getActorId());
+    if (planned == null) {
       return RejectionReason.UNPLANNED_ACTOR;
     }
-    PhasePlan.PlannedActor planned = plan.getActor(new ActorId(actor.getActorId()));
+    if (!hasGeneration(report, planned)) {
+      return RejectionReason.WRONG_GENERATION;
+    }
+    WorkerIdentity worker = report.getWorker();
     if (!planned.worker().getNodeId().equals(worker.getNodeId())) {
       return RejectionReason.WRONG_WORKER;
     }

@@ -1,23 +1,44 @@
 package io.epochlog.coordinator.plan;
 
+import com.google.common.collect.Sets;
+import io.epochlog.coordinator.phase.PhasePlan;
+import io.epochlog.coordinator.plan.GroupLayout.Group;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
+import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Makes the plan of a writer generation from the available workers and the measured load. */
+/**
+ * Plans the writer groups of one log from the available workers and the measured load. Groups and
+ * actors end only between the ranges of splits. Each method returns the groups to start, which
+ * replace the ones that they overlap.
+ */
 public final class Planner {
   /** The part of the mean load that every vnode is assumed to have, since load moves. */
   private static final double BASE_LOAD_FRACTION = 0.1;
 
+  /** Few actors allow only coarse moves. A new plan wins if it is better by this factor. */
+  private static final double MIN_NEW_PLAN_GAIN = 1.25;
+
   private final List<AvailableWorker> workers;
-  private final int vnodeCount;
+  private final Map<WorkerIdentity, Integer> workerIndexes = new HashMap<>();
+
+  /** The first vnode of each unit of the {@link GroupLayout}, and then the vnode count. */
+  private final int[] boundaries;
+
+  private final double[] loadBefore;
 
   /**
    * Creates a planner for one log.
@@ -25,70 +46,140 @@ public final class Planner {
    * @param workers at least one, in a stable order
    * @param ownerId the log, which picks the first worker so that small jobs spread out
    */
-  public Planner(List<AvailableWorker> workers, int vnodeCount, String ownerId) {
+  public Planner(
+      List<AvailableWorker> workers, String ownerId, int splitRangeCount, long[] vnodeLoads) {
     this.workers = new ArrayList<>(workers);
     Collections.rotate(this.workers, ownerId.hashCode());
-    this.vnodeCount = vnodeCount;
-  }
-
-  /** Returns the number of workers that {@link #planWriters} uses. */
-  public int countWriterWorkers(int parallelism, int splitRangeCount) {
-    return Math.min(workers.size(), Math.min(parallelism, splitRangeCount));
-  }
-
-  /** Plans one group on each worker. Ranges are cut only between the ranges of splits. */
-  public Plan.Builder planWriters(int parallelism, int splitRangeCount, long[] vnodeLoads) {
-    VnodeRange allVnodes = new VnodeRange(0, vnodeCount);
-    int[] boundaries = new int[splitRangeCount + 1];
-    for (int i = 0; i < splitRangeCount; i++) {
-      boundaries[i + 1] = allVnodes.getPart(i, splitRangeCount).end();
-    }
-    Plan.Builder plan = Plan.newBuilder().setParallelism(parallelism);
-    int groupCount = countWriterWorkers(parallelism, splitRangeCount);
-    addGroups(
-        plan,
-        RangeBalancer.divideUnits(
-            boundaries, computeWeights(vnodeLoads), parallelism, computeCapacities(groupCount)));
-    return assignWorkers(plan);
-  }
-
-  private static double[] computeWeights(long[] vnodeLoads) {
+    this.workers.forEach(worker -> workerIndexes.put(worker.identity(), workerIndexes.size()));
+    VnodeRange allVnodes = new VnodeRange(0, vnodeLoads.length);
     double baseLoad = 1 + BASE_LOAD_FRACTION * Arrays.stream(vnodeLoads).average().orElse(0);
-    return Arrays.stream(vnodeLoads).mapToDouble(load -> load + baseLoad).toArray();
-  }
-
-  private static void addGroups(Plan.Builder plan, List<List<VnodeRange>> groups) {
-    int actorId = 0;
-    for (List<VnodeRange> ranges : groups) {
-      ActorGroup.Builder group = ActorGroup.newBuilder();
-      for (VnodeRange range : ranges) {
-        group.addActors(
-            Actor.newBuilder().setActorId(actorId++).setVnodes(VnodeRanges.toMessage(range)));
-      }
-      plan.addGroups(group);
+    boundaries = new int[splitRangeCount + 1];
+    loadBefore = new double[splitRangeCount + 1];
+    for (int unit = 0; unit < splitRangeCount; unit++) {
+      VnodeRange vnodes = allVnodes.getPart(unit, splitRangeCount);
+      boundaries[unit + 1] = vnodes.end();
+      loadBefore[unit + 1] =
+          loadBefore[unit]
+              + (double) Arrays.stream(vnodeLoads, vnodes.start(), vnodes.end()).sum()
+              + baseLoad * vnodes.getSize();
     }
   }
 
-  private double[] computeCapacities(int groupCount) {
-    return IntStream.range(0, groupCount)
-        .mapToDouble(index -> getWorker(index, groupCount).weight())
-        .toArray();
+  /** Plans all vnodes anew, with at most one group on each worker. */
+  public List<ActorGroup> planAllGroups(int parallelism) {
+    return createGroups(layOutAllUnits(parallelism).listNewGroups(), Plan.getDefaultInstance());
   }
 
-  /** Adjacent groups share a worker, so that a worker's vnodes form one range. */
-  private AvailableWorker getWorker(int groupIndex, int groupCount) {
-    return workers.get((int) ((long) groupIndex * workers.size() / groupCount));
-  }
-
-  private Plan.Builder assignWorkers(Plan.Builder plan) {
-    int groupCount = plan.getGroupsCount();
-    for (int i = 0; i < groupCount; i++) {
-      AvailableWorker worker = getWorker(i, groupCount);
-      plan.getGroupsBuilder(i).setWorker(worker.identity());
-      if (worker.weight() < 1) {
-        plan.getGroupsBuilder(i).setWeight(worker.weight());
+  /**
+   * Divides the failed groups of {@code plan} among the least loaded workers, and moves no other.
+   */
+  public List<ActorGroup> replaceGroups(Plan plan, Predicate<ActorGroup> isFailed) {
+    GroupLayout layout = createLayout();
+    for (ActorGroup group : plan.getGroupsList()) {
+      if (isFailed.test(group)) {
+        layout.addGroup(convertGroup(group, GroupLayout.NO_WORKER));
+      } else if (workerIndexes.containsKey(group.getWorker())) {
+        addGroup(layout, group);
       }
     }
-    return plan;
+    layout.assignWorkers();
+    return createGroups(layout.listNewGroups(), plan);
+  }
+
+  /**
+   * Changes as few groups of {@code plan} as it can, so that they have {@code parallelism} actors
+   * and run on available workers.
+   *
+   * @param donors workers that may have too much load
+   * @param receivers workers that may have too little
+   */
+  public List<ActorGroup> rebalanceGroups(
+      Plan plan, int parallelism, Set<WorkerIdentity> donors, Set<WorkerIdentity> receivers) {
+    if (parallelism < plan.getGroupsCount()) {
+      return planAllGroups(parallelism);
+    }
+    GroupLayout layout = createLayout();
+    plan.getGroupsList().forEach(group -> addGroup(layout, group));
+    layout.changeActorCount(parallelism - plan.getParallelism());
+    layout.assignWorkers();
+    layout.moveLoad(indexWorkers(workerIndexes.keySet()), indexWorkers(receivers));
+    layout.moveLoad(
+        indexWorkers(donors), indexWorkers(Sets.difference(workerIndexes.keySet(), donors)));
+    List<Group> groups = layout.listNewGroups();
+    boolean restartsAll =
+        groups.stream().mapToInt(Group::countUnits).sum() == boundaries.length - 1;
+    boolean isTooCoarse =
+        !(donors.isEmpty() && receivers.isEmpty())
+            && layout.findMaxUtilization()
+                > MIN_NEW_PLAN_GAIN * layOutAllUnits(parallelism).findMaxUtilization();
+    return restartsAll || isTooCoarse ? planAllGroups(parallelism) : createGroups(groups, plan);
+  }
+
+  private GroupLayout createLayout() {
+    return new GroupLayout(
+        loadBefore, workers.stream().mapToDouble(AvailableWorker::weight).toArray());
+  }
+
+  private GroupLayout layOutAllUnits(int parallelism) {
+    GroupLayout layout = createLayout();
+    layout.addGroup(new Group(0, boundaries.length - 1, parallelism, GroupLayout.NO_WORKER));
+    layout.assignWorkers();
+    return layout;
+  }
+
+  private void addGroup(GroupLayout layout, ActorGroup group) {
+    Integer workerIndex = workerIndexes.get(group.getWorker());
+    if (workerIndex == null) {
+      layout.addGroup(convertGroup(group, GroupLayout.NO_WORKER));
+    } else {
+      layout.addRunningGroup(convertGroup(group, workerIndex), group.getGeneration());
+    }
+  }
+
+  private Set<Integer> indexWorkers(Set<WorkerIdentity> identities) {
+    return identities.stream().map(workerIndexes::get).collect(Collectors.toSet());
+  }
+
+  private Group convertGroup(ActorGroup group, int workerIndex) {
+    VnodeRange vnodes = PhasePlan.getGroupRange(group);
+    return new Group(
+        Arrays.binarySearch(boundaries, vnodes.start()),
+        Arrays.binarySearch(boundaries, vnodes.end()),
+        group.getActorsCount(),
+        workerIndex);
+  }
+
+  /** The new actors get the lowest ids that no continuing actor of {@code plan} has. */
+  private List<ActorGroup> createGroups(List<Group> groups, Plan plan) {
+    BitSet changedVnodes = new BitSet();
+    groups.forEach(group -> changedVnodes.set(boundaries[group.start()], boundaries[group.end()]));
+    BitSet actorIds = new BitSet();
+    plan.getGroupsList().stream()
+        .filter(group -> !changedVnodes.get(PhasePlan.getGroupRange(group).start()))
+        .flatMap(group -> group.getActorsList().stream())
+        .forEach(actor -> actorIds.set(actor.getActorId()));
+    return groups.stream().map(group -> createGroup(group, actorIds)).toList();
+  }
+
+  private ActorGroup createGroup(Group group, BitSet actorIds) {
+    AvailableWorker worker = workers.get(group.workerIndex());
+    ActorGroup.Builder message = ActorGroup.newBuilder().setWorker(worker.identity());
+    if (worker.weight() < 1) {
+      message.setWeight(worker.weight());
+    }
+    double[] shares = new double[Math.min(group.actorCount(), group.countUnits())];
+    Arrays.fill(shares, 1);
+    int[] units = RangeBalancer.divideUnits(loadBefore, group.start(), group.end(), shares);
+    for (int index = 0; index < group.actorCount(); index++) {
+      int actorId = actorIds.nextClearBit(0);
+      actorIds.set(actorId);
+      VnodeRange vnodes =
+          new VnodeRange(
+              boundaries[units[Math.min(index, shares.length)]],
+              boundaries[units[Math.min(index + 1, shares.length)]]);
+      message.addActors(
+          Actor.newBuilder().setActorId(actorId).setVnodes(VnodeRanges.toMessage(vnodes)));
+    }
+    return message.build();
   }
 }

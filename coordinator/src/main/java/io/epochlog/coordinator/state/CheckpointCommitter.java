@@ -92,7 +92,7 @@ final class CheckpointCommitter {
       Set<Integer> endedIds = new HashSet<>(report.getEndedActorIdsList());
       tracker.recordReport(
           ReportPhaseRequest.newBuilder()
-              .setPhase(phase)
+              .setPhase(report.getPhase().toBuilder().setKind(PhaseKind.END_OF_INPUT))
               .setWorker(report.getWorker())
               .addAllActors(
                   report.getActorsList().stream()

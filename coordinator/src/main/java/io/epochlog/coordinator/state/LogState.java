@@ -54,7 +54,9 @@ public final class LogState {
   public LogState(LogRecord stored) {
     id = LogId.parse(stored.getLogId());
     spec = stored.getSpec();
-    writers = new PlanState(spec.getVnodeCount(), stored.getGeneration(), stored.getPlan());
+    writers =
+        new PlanState(
+            spec.getVnodeCount(), stored.getGeneration(), stored.getPlan(), /* hasWriters= */ true);
     splits =
         new SplitTable(
             new VnodeRange(0, spec.getVnodeCount()),

@@ -4,6 +4,7 @@ import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.RangeSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.coordinator.proto.AdvanceRetention;
@@ -17,6 +18,7 @@ import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.DeleteBlobs;
 import io.epochlog.coordinator.proto.OpenWriter;
 import io.epochlog.coordinator.proto.RecordClaim;
+import io.epochlog.coordinator.proto.ReplaceGroups;
 import io.epochlog.coordinator.proto.ReplaceReplica;
 import io.epochlog.coordinator.proto.ReplicaSet;
 import io.epochlog.coordinator.proto.SnapshotHeader;
@@ -31,6 +33,7 @@ import io.epochlog.coordinator.state.job.JobCommands;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.OpenWriterRequest;
@@ -193,6 +196,7 @@ public final class MetadataStateMachine {
       case REGISTER_WORKER -> state.putWorker(command.getRegisterWorker());
       case SET_NODE_HEALTH -> state.putNodeHealth(command.getSetNodeHealth());
       case START_GENERATION -> startGeneration(command.getStartGeneration());
+      case REPLACE_GROUPS -> replaceGroups(command.getReplaceGroups());
       case ADD_SPLITS -> addSplits(command.getAddSplits());
       case COMMIT_CHECKPOINT -> checkCheckpoint(command.getCommitCheckpoint()).commitCheckpoint();
       case RECORD_COMPLETION ->
@@ -250,6 +254,16 @@ public final class MetadataStateMachine {
     }
   }
 
+  private void replaceGroups(ReplaceGroups command) {
+    LogState log = getLog(command.getLogId());
+    RangeSet<Integer> changedVnodes = log.getWriters().replaceGroups(command.getChanges());
+    for (BlobRecord blob : state.getBlobs().listOpenBlobs(log)) {
+      if (changedVnodes.contains(blob.getVnodes().getStart())) {
+        state.getBlobs().closeBlob(blob.getBlobId());
+      }
+    }
+  }
+
   /** A running sink task may hold rows of the lost checkpoints, so every actor is replaced. */
   private void acceptMetadataLoss(long nextBlobId) {
     state.getBlobs().acceptLoss(nextBlobId);
@@ -270,7 +284,7 @@ public final class MetadataStateMachine {
 
   private void addSplits(AddSplitsRequest command) {
     LogState log = getLog(command.getWriter().getLogId());
-    log.getWriters().requireCurrent(command.getWriter().getGeneration());
+    log.getWriters().requireRunning(command.getWriter().getGeneration());
     log.getSplits().addSplits(command.getSplitIdsList());
   }
 
@@ -326,7 +340,8 @@ public final class MetadataStateMachine {
   private List<Long> allocateBlobs(AllocateBlobs command) {
     LogState log = getLog(command.getLogId());
     if (log.getSpec().hasSource()) {
-      log.getWriters().requireCurrent(command.getGeneration());
+      log.getWriters()
+          .requireOwner(command.getGeneration(), VnodeRanges.fromMessage(command.getVnodes()));
     } else {
       log.getAttempts().getOpenAttempt(command.getGeneration());
     }

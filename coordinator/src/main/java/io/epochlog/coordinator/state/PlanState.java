@@ -3,26 +3,37 @@ package io.epochlog.coordinator.state;
 import static io.epochlog.coordinator.state.Refusals.createError;
 import static io.epochlog.coordinator.state.Refusals.require;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.PhaseTracker;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.coordinator.proto.ReplaceGroups;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The current generation of a log's writers or of a sink's readers. A sink task whose vnodes and
- * worker stay the same keeps its own, earlier generation.
+ * The plan of a log's writers or of a sink's readers, and the highest generation that it has used.
+ * A writer group or a sink task that does not move keeps its own, earlier generation.
  */
 public final class PlanState {
   private static final long MAX_LOST_GENERATION_COUNT = 1_000_000;
 
   private final int vnodeCount;
+
+  /** A phase of sink tasks has one generation, and one of writer groups has several. */
+  private final boolean hasWriters;
+
   private long generation;
   private Plan plan = Plan.getDefaultInstance();
   private @Nullable PhasePlan phasePlan;
@@ -30,7 +41,12 @@ public final class PlanState {
 
   @StateMachineOnly
   public PlanState(int vnodeCount, long generation, Plan plan) {
+    this(vnodeCount, generation, plan, /* hasWriters= */ false);
+  }
+
+  PlanState(int vnodeCount, long generation, Plan plan, boolean hasWriters) {
     this.vnodeCount = vnodeCount;
+    this.hasWriters = hasWriters;
     setPlan(generation, plan);
   }
 
@@ -70,6 +86,13 @@ public final class PlanState {
     }
   }
 
+  /** Refuses a generation that is not the current one, unless a group of the plan has it. */
+  void requireRunning(long claimed) {
+    if (plan.getGroupsList().stream().noneMatch(group -> getGroupGeneration(group) == claimed)) {
+      requireCurrent(claimed);
+    }
+  }
+
   void requireCurrent(long claimed) {
     require(
         claimed == generation,
@@ -96,6 +119,33 @@ public final class PlanState {
     setPlan(next, nextPlan);
   }
 
+  /** Applies {@link ReplaceGroups#getChanges}, and returns the vnodes of the new groups. */
+  RangeSet<Integer> replaceGroups(Plan changes) {
+    long next = generation;
+    RangeSet<Integer> changedVnodes = TreeRangeSet.create();
+    for (ActorGroup group : changes.getGroupsList()) {
+      require(
+          group.getGeneration() == next + 1 && group.getActorsCount() > 0,
+          ErrorCode.FAILED_PRECONDITION,
+          "generation %d with %d actors cannot follow generation %d",
+          group.getGeneration(),
+          group.getActorsCount(),
+          next);
+      next++;
+      VnodeRange vnodes = PhasePlan.getGroupRange(group);
+      changedVnodes.add(Range.closedOpen(vnodes.start(), vnodes.end()));
+    }
+    List<ActorGroup> groups = new ArrayList<>(changes.getGroupsList());
+    for (ActorGroup group : plan.getGroupsList()) {
+      if (!changedVnodes.contains(PhasePlan.getGroupRange(group).start())) {
+        groups.add(group.toBuilder().setGeneration(getGroupGeneration(group)).build());
+      }
+    }
+    groups.sort(Comparator.comparingInt(group -> PhasePlan.getGroupRange(group).start()));
+    setPlan(next, changes.toBuilder().clearGroups().addAllGroups(groups).build());
+    return changedVnodes;
+  }
+
   /** Fences the current actors without naming their successors. */
   @StateMachineOnly
   public void endGeneration() {
@@ -119,9 +169,15 @@ public final class PlanState {
         && current.getWorker().equals(next.getWorker());
   }
 
+  private PhasePlan indexPlan(Plan next) {
+    return hasWriters
+        ? new PhasePlan(next.getGroupsList(), new VnodeRange(0, vnodeCount))
+        : new PhasePlan(next, vnodeCount);
+  }
+
   private void setPlan(long next, Plan nextPlan) {
     try {
-      phasePlan = nextPlan.getGroupsCount() == 0 ? null : new PhasePlan(nextPlan, vnodeCount);
+      phasePlan = nextPlan.getGroupsCount() == 0 ? null : indexPlan(nextPlan);
     } catch (IllegalArgumentException invalid) {
       throw createError(ErrorCode.INVALID_ARGUMENT, "invalid plan: %s", invalid);
     }

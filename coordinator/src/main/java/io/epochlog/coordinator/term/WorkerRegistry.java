@@ -7,7 +7,6 @@ import io.epochlog.coordinator.health.NodeHealth;
 import io.epochlog.coordinator.plan.AvailableWorker;
 import io.epochlog.coordinator.plan.ConnectionShares;
 import io.epochlog.coordinator.plan.SinkTaskMemoryShares;
-import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.proto.WorkerRecord;
@@ -20,12 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,7 +69,6 @@ public final class WorkerRegistry {
   private final SinkTaskMemoryShares sinkTaskMemoryShares = new SinkTaskMemoryShares();
   private final ConnectionShares connectionShares = new ConnectionShares();
   private List<AvailableWorker> availableWorkers = List.of();
-  private Map<WorkerIdentity, Double> availableWeights = Map.of();
   private long lastChangeActiveNanos;
   private List<String> drainingNodeIds = List.of();
   private long healthVersion;
@@ -183,7 +178,6 @@ public final class WorkerRegistry {
         selectWorkerIds().stream().map(this::describeAvailableWorker).toList();
     if (!next.equals(availableWorkers)) {
       availableWorkers = next;
-      availableWeights = indexWeights(next);
       lastChangeActiveNanos = term.getActiveNanos();
     }
   }
@@ -257,39 +251,21 @@ public final class WorkerRegistry {
     return remaining.isEmpty() ? availableWorkers : remaining;
   }
 
+  /** Returns whether the available workers have been the same for long enough to move actors. */
+  public boolean areWorkersStable() {
+    return term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay());
+  }
+
   /**
-   * Returns whether {@code plan} uses a worker that is not available to the log {@code ownerId}, or
-   * whose weight has fallen. Once the set of workers is stable, it also returns whether a new plan
-   * would use more capacity, for a limited number of logs at a time.
+   * Returns whether the log {@code logId} is among the few that may move to further workers now.
    */
-  public boolean needsRebalance(String ownerId, Plan plan, int expectedWorkerCount) {
-    List<AvailableWorker> available = getAvailableWorkers(ownerId);
-    Map<WorkerIdentity, Double> weights =
-        available.size() == availableWorkers.size() ? availableWeights : indexWeights(available);
-    Set<WorkerIdentity> planned = new HashSet<>();
-    boolean hasUnusedWeight = false;
-    for (ActorGroup group : plan.getGroupsList()) {
-      double weight = weights.getOrDefault(group.getWorker(), 0.0);
-      double plannedWeight = group.hasWeight() ? group.getWeight() : 1;
-      if (weight < plannedWeight) {
-        return true;
-      }
-      hasUnusedWeight |= weight > plannedWeight;
-      planned.add(group.getWorker());
-    }
-    return (hasUnusedWeight || planned.size() < expectedWorkerCount || health.isUnbalanced(ownerId))
-        && term.hasElapsed(lastChangeActiveNanos, term.getOptions().rebalanceDelay())
-        && rebalances.tryAcquirePermit(ownerId);
+  public boolean tryAcquireRebalancePermit(String logId) {
+    return rebalances.tryAcquirePermit(logId);
   }
 
   /** Records that all writers of a new generation of the log {@code logId} have started. */
   public void recordStartedWriters(String logId) {
     rebalances.recordStart(logId);
-  }
-
-  private static Map<WorkerIdentity, Double> indexWeights(List<AvailableWorker> workers) {
-    return workers.stream()
-        .collect(Collectors.toMap(AvailableWorker::identity, AvailableWorker::weight));
   }
 
   public SinkTaskMemoryShares getSinkTaskMemoryShares() {
@@ -338,17 +314,12 @@ public final class WorkerRegistry {
         && (!hasHeartbeatsFromLiveWorkers() || missingCount >= NodeHealth.MIN_MASS_LOSS_COUNT);
   }
 
-  /** Returns a worker of {@code plan} that is down or has restarted. */
-  public Optional<String> findFailedWorker(Plan plan) {
-    for (ActorGroup group : plan.getGroupsList()) {
-      Session session = sessions.get(group.getWorker().getNodeId());
-      if (session == null
-          || !session.up
-          || session.firstPoll.getWorker().getIncarnation() != group.getWorker().getIncarnation()) {
-        return Optional.of(group.getWorker().getNodeId());
-      }
-    }
-    return Optional.empty();
+  /** Returns whether {@code worker} is up, and has not restarted. */
+  public boolean isUp(WorkerIdentity worker) {
+    Session session = sessions.get(worker.getNodeId());
+    return session != null
+        && session.up
+        && session.firstPoll.getWorker().getIncarnation() == worker.getIncarnation();
   }
 
   /** Returns whether a worker named {@code nodeId} is up. */

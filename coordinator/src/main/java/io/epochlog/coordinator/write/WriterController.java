@@ -1,13 +1,11 @@
 package io.epochlog.coordinator.write;
 
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
-
 import io.epochlog.coordinator.blobs.BlobService;
 import io.epochlog.coordinator.blobs.DiskController;
+import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
-import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
@@ -29,20 +27,23 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
- * Drives the writers of one log. With no generation it starts one; with a generation it issues
- * barriers and commits checkpoints. A failure drops the generation, which aborts its open epochs; a
- * rescale drops it just after a checkpoint. {@link WriterState} lists the transitions.
+ * Drives the writer groups of one log. It issues barriers, commits epochs, and replaces groups: a
+ * failed one at once, which drops its rows since the last checkpoint, and one that moves just after
+ * a checkpoint. The other groups go on. One command is in flight at a time. See
+ * journal/decisions/writer-groups.md.
  *
- * <p>A new leader adopts a generation that has a checkpoint. It opens the next checkpoint at once,
- * and each writer either cuts or repeats its report. See journal/decisions/writer-adoption.md.
+ * <p>A new leader adopts the groups that have a checkpoint. It opens the next checkpoint at once,
+ * and each of them either ends its segment or repeats its report. See
+ * journal/decisions/writer-adoption.md.
  */
 public final class WriterController implements WriteProtocol {
   /**
@@ -53,22 +54,22 @@ public final class WriterController implements WriteProtocol {
 
   private final Term term;
   private final LogState log;
+  private final WorkerRegistry workers;
   private final BlobService blobs;
   private final DiskController disks;
   private final Runnable onCheckpoint;
-  private final WriterGroupManager group;
-  private final CheckpointPipeline checkpoints;
+  private final WriterGroups groups;
+  private final GroupPlacement placement;
+  private final EpochCommitter committer;
   private final WriterPolls polls;
   private final WriterFailureDetector failureDetector;
   private final LongPolls reportReplies;
-  private WriterState state = new WriterState.Idle();
-  private Plan assignedPlan;
   private long rollbackCount;
-  private boolean deadlineStarted;
+  private boolean isCommandPending;
+  private boolean stopped;
 
   /**
-   * Creates a controller that adopts the generation, or starts one on a later {@link
-   * #advanceState}.
+   * Creates a controller that adopts the groups, or starts some on a later {@link #advanceState}.
    */
   public WriterController(
       Term term,
@@ -79,13 +80,15 @@ public final class WriterController implements WriteProtocol {
       Runnable onCheckpoint) {
     this.term = term;
     this.log = log;
+    this.workers = workers;
     this.blobs = blobs;
     disks = blobs.getDisks();
     this.onCheckpoint = onCheckpoint;
-    assignedPlan = log.getWriters().getPlan();
-    group = new WriterGroupManager(term, log, workers);
-    checkpoints =
-        new CheckpointPipeline(term, log, blobs.getNodes(), backgroundCommands, this::advanceState);
+    groups = new WriterGroups(term, log);
+    placement = new GroupPlacement(term, log, groups, workers);
+    committer =
+        new EpochCommitter(
+            term, log, groups, blobs.getNodes(), backgroundCommands, this::advanceState);
     polls =
         new WriterPolls(
             term,
@@ -97,18 +100,20 @@ public final class WriterController implements WriteProtocol {
                     .getWriterTimeout(term.getActorCounts().writerCount()),
             new PollDriver());
     reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
-    failureDetector = new WriterFailureDetector(term, log, workers, blobs);
-    if (group.canAdoptWriters()) {
-      WriterGeneration adopted = WriterGeneration.adoptGeneration(term, log);
-      changeState(new WriterState.Running(adopted));
-      polls.setCreditHolders(adopted.getSessions().listSessions());
-      issueBarrierWhenDue(adopted);
+    failureDetector = new WriterFailureDetector(term, log, groups, workers, blobs);
+    if (term.getState().getFeatureLevel().canRunJobs() && placement.coversSplitsAndColumns()) {
+      log.getHistory().findLastRecord().ifPresent(last -> groups.adoptGroups(last.getGeneration()));
+    }
+    if (groups.hasLiveGroup()) {
+      failureDetector.recordNewPlan();
+      polls.setCreditHolders(groups.listSessions());
+      issueBarrierWhenDue(() -> true);
     }
   }
 
   @Override
   public void advanceState() {
-    if (term.isStopped()) {
+    if (stopped || term.isStopped()) {
       return;
     }
     if (!term.getState().getBlobs().getLossEvidence().isEmpty()) {
@@ -117,37 +122,28 @@ public final class WriterController implements WriteProtocol {
     }
     polls.releaseDuePolls();
     reportReplies.releaseExpired();
-    group.sampleLoads();
-    if (getNanosUntilBarrier() == 0) {
-      startDeadline();
+    if (isCommandPending) {
+      return;
     }
-    if (state instanceof WriterState.Active active && !(state instanceof WriterState.Committing)) {
-      failureDetector
-          .detectFailure(active.generation(), group.isWaitingForWorkers(active.generation()))
-          .ifPresent(this::abortGeneration);
+    if (groups.hasLiveGroup()) {
+      failureDetector.detectFailure(committer.areReportsComplete()).ifPresent(this::failGroups);
     }
-    if (state instanceof WriterState.Starting(WriterGeneration current) && current.hasStarted()) {
-      group.recordStartedWriters();
-      changeState(new WriterState.Running(current));
-    }
-    switch (state) {
-      case WriterState.Idle _ when !group.hasAvailableWorker() && blobs.hasDegradedOpenBlob(log) ->
-          closeOpenBlobs();
-      case WriterState.Idle _ -> startGeneration(PhaseKind.RECOVERY);
-      case WriterState.Starting(WriterGeneration current) when group.needsRescale(current) ->
-          startGeneration(PhaseKind.RESCALE);
-      case WriterState.Running(WriterGeneration current) -> issueBarrierWhenDue(current);
-      case WriterState.Collecting(WriterGeneration current)
-          when current.areReportsComplete() && blobs.canSaveCheckpoints() ->
-          commitCheckpoint(current);
-      default -> {}
+    if (groups.needsReplacement()) {
+      replaceFencedGroups();
+    } else if (!groups.isRunning()) {
+      rescaleIfNeeded();
+    } else if (!committer.isBarrierOpen()) {
+      issueBarrierWhenDue(this::needsEarlyBarrier);
+    } else if (blobs.canSaveCheckpoints()) {
+      commitEpoch(committer.collectEpoch());
     }
   }
 
-  /** Between checkpoints a timer issues the barrier, so writers with credit need only answers. */
+  /** Until a barrier is due, writers with credit need only answers. */
   @Override
   public void advanceUnlessSteady() {
-    if (log.hasInputEnded() || (state instanceof WriterState.Running && !polls.isBackpressured())) {
+    if (log.hasInputEnded()
+        || (isSteady() && getNanosUntilBarrier() > 0 && !polls.isBackpressured())) {
       polls.releaseExpired();
     } else {
       advanceState();
@@ -156,85 +152,94 @@ public final class WriterController implements WriteProtocol {
 
   @Override
   public void stop() {
-    changeState(new WriterState.Stopped());
+    stopped = true;
+    groups.fenceGroups(groups.listGroups());
+    committer.cancelTimer();
     polls.failAll();
     reportReplies.failAll();
   }
 
   @Override
   public List<WriterAssignment> listAssignments(WorkerIdentity worker) {
-    return Optional.ofNullable(findGeneration())
-        .map(current -> current.getSessions().findWriter(worker))
-        .map(WriterSessions.Writer::assignment)
-        .stream()
+    return groups.listGroups(worker.getNodeId()).stream()
+        .filter(group -> !group.isFenced() && group.getWorker().equals(worker))
+        .map(WriterGroup::getAssignment)
         .toList();
   }
 
   @Override
   public VnodeRangeMessage getVnodes(WriterId writer) {
-    return getWriter(writer).assignment().getVnodes();
+    return getGroup(writer).getAssignment().getVnodes();
   }
 
   @Override
   public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
-    WriterSession session = getWriter(poll.getWriter()).session();
-    WriterGeneration current = requireNonNull(findGeneration());
+    WriterGroup group = getGroup(poll.getWriter());
+    WriterSession session = group.getSession();
     PollWriterRequest previous = session.getLastPoll();
     polls.recordPoll(session, poll);
-    current.getSessions().countSplits(previous, session.getLastPoll());
-    failureDetector.recordPoll(session.getLastPoll());
+    groups.countSplits(previous, session.getLastPoll());
+    failureDetector.recordPoll(group);
     boolean isFirstPoll = previous.getPollNumber() < 0;
     return polls.answerPoll(
-        session, poll, isFirstPoll || current.getBarrierEpoch() > poll.getBarrierEpoch());
+        session,
+        poll,
+        () ->
+            isFirstPoll
+                || group.isFenced()
+                || group.limitBarrier(committer.getBarrierEpoch()) > poll.getBarrierEpoch());
   }
 
-  /**
-   * Recovers at once, and blames nobody, if the closed writer belongs to the current generation.
-   */
+  /** Replaces the closed group at once, and blames nobody. */
   @Override
   public void recordClosedWriter(WorkerIdentity worker, long generation) {
-    if (state instanceof WriterState.Active active
-        && !(state instanceof WriterState.Committing)
-        && active.generation().getNumber() == generation
-        && active.generation().getSessions().findWriter(worker) != null) {
-      abortGeneration("the writer on " + worker.getNodeId() + " has closed");
+    WriterGroup group = groups.findGroup(worker, generation);
+    if (group != null) {
+      group.recordFailure("the writer on " + worker.getNodeId() + " has closed");
       advanceState();
     }
   }
 
   @Override
   public ReportResult recordReport(ReportPhaseRequest report) {
-    WriterGeneration current = findGeneration();
-    if (current == null) {
+    WriterGroup group =
+        groups.findOwner(
+            report.getActorsCount() == 0 ? 0 : report.getActors(0).getVnodes().getStart());
+    if (group == null) {
       return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
     }
-    ReportResult result = current.recordReport(report);
-    if (result instanceof ReportResult.Accepted) {
-      if (!current.tryAdvancePosition(report)) {
-        abortGeneration(
-            "the segment of %s does not start at the rows and offsets of the last checkpoint"
-                .formatted(report.getWorker().getNodeId()));
-        advanceState();
-        return new ReportResult.Rejected(RejectionReason.WRONG_POSITION);
-      }
-      if (!(state instanceof WriterState.Collecting) || deadlineStarted) {
-        failureDetector.recordReport(report);
-      } else if (!current.isResuming()) {
-        // After an adoption a tick does this, because the check reads the whole plan.
-        startDeadline();
-      }
-      checkpoints.recordReport(report);
-      if (current.findOpenPhase() == null || current.areReportsComplete()) {
+    boolean hadStarted = group.hasStarted();
+    long finishedNumber = group.getFinishedSegmentNumber();
+    ReportResult result = group.recordReport(report, committer.getBarrierEpoch());
+    group
+        .listFinishedSegments(finishedNumber)
+        .forEach(segment -> failureDetector.recordSegment(group, segment));
+    if (group.findFailureCause().isPresent()) {
+      advanceState();
+    } else if (!hadStarted && group.hasStarted()) {
+      recordStart(group);
+    } else if (group.getFinishedSegmentNumber() > finishedNumber
+        && group.hasReported(committer.getBarrierEpoch())) {
+      committer.recordReport(group);
+      if (committer.areReportsComplete()) {
         advanceState();
       }
     }
     return result;
   }
 
-  /**
-   * Answers a report that {@link #recordReport} has just accepted for the open checkpoint. In a
-   * large cluster, the reply waits until that checkpoint has ended.
-   */
+  private void recordStart(WriterGroup group) {
+    failureDetector.recordStart(group);
+    if (committer.isBarrierOpen()) {
+      polls.releaseUpdated();
+    }
+    if (groups.haveAllStarted()) {
+      workers.recordStartedWriters(log.getId().toString());
+      advanceState();
+    }
+  }
+
+  /** In a large cluster, the reply waits until the open checkpoint has ended. */
   @Override
   public CompletableFuture<ReportPhaseResponse> answerAcceptedSegment() {
     return reportReplies.answerPoll(
@@ -244,39 +249,32 @@ public final class WriterController implements WriteProtocol {
 
   @Override
   public boolean isCheckpointOpen() {
-    return isBarrierIssued() && getNanosUntilBarrier() < term.getOptions().tickInterval().toNanos();
-  }
-
-  private boolean isBarrierIssued() {
-    return state instanceof WriterState.Collecting || state instanceof WriterState.Committing;
+    return committer.isBarrierOpen()
+        && getNanosUntilBarrier() < term.getOptions().tickInterval().toNanos();
   }
 
   @Override
   public boolean isSegmentEnding() {
-    if (!isBarrierIssued()) {
-      return false;
-    }
-    long elapsedNanos =
-        term.getLoop().getNanoTime() - requireNonNull(findGeneration()).getSegmentEndNanos();
+    long elapsedNanos = term.getLoop().getNanoTime() - committer.getSegmentEndNanos();
     long tickNanos = term.getOptions().tickInterval().toNanos();
-    return elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
+    return committer.isBarrierOpen() && elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
   }
 
   @Override
   public long getNanosUntilBarrier() {
-    if (!isRunning()) {
+    if (!groups.isRunning()) {
       return Long.MAX_VALUE;
     }
     return Math.max(
         0,
-        isBarrierIssued()
-            ? requireNonNull(findGeneration()).getSegmentEndNanos() - term.getLoop().getNanoTime()
-            : checkpoints.getNanosUntilDue());
+        committer.isBarrierOpen()
+            ? committer.getSegmentEndNanos() - term.getLoop().getNanoTime()
+            : committer.getNanosUntilDue());
   }
 
   @Override
   public CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
-    return checkpoints.addCompletion(checkpoint);
+    return committer.addCompletion(checkpoint);
   }
 
   @Override
@@ -286,7 +284,7 @@ public final class WriterController implements WriteProtocol {
 
   @Override
   public String getStateName() {
-    if (isRunning()) {
+    if (isSteady() && groups.haveAllStarted()) {
       return "running";
     }
     return log.getWriters().getGeneration().value() <= 1 && log.getCommittedEpoch().value() == 0
@@ -294,220 +292,200 @@ public final class WriterController implements WriteProtocol {
         : "recovering";
   }
 
-  /** Returns whether the writers of a generation have all started. */
-  private boolean isRunning() {
-    return state instanceof WriterState.Running || isBarrierIssued();
-  }
-
   @Override
   public void describeWriters(JobStatus.Builder status) {
     status.setRollbackCount(rollbackCount).setPausePending(isPausePending());
-    if (state instanceof WriterState.Active active) {
-      status.addAllWaitingFor(
-          PhaseReports.describeMissingActors(active.generation().findOpenPhase(), "writer"));
-      polls.getCreditHolders().forEach(session -> session.describeWriter(status));
+    for (WriterGroup group : groups.listGroups()) {
+      if (!group.isFenced()) {
+        status.addAllWaitingFor(
+            PhaseReports.describeMissingActors(
+                group.findOpenPhase(committer.getBarrierEpoch()), "writer"));
+        group.getSession().describeWriter(status);
+      }
     }
   }
 
-  /**
-   * A checkpoint's deadline counts from its segment, and not from its announcement. After an
-   * adoption, it counts from the time at which the workers have found this leader.
-   */
-  private void startDeadline() {
-    if (!deadlineStarted
-        && state instanceof WriterState.Collecting(WriterGeneration current)
-        && (current.areReportsComplete() || !group.isWaitingForWorkers(current))) {
-      deadlineStarted = true;
-      failureDetector.recordBarrier(
-          current.isResuming() ? term.getLoop().getNanoTime() : current.getSegmentEndNanos());
-      current.getOpenCheckpoint().getReports().forEach(failureDetector::recordReport);
-    }
+  private boolean isSteady() {
+    return groups.isRunning() && !groups.needsReplacement();
   }
 
-  private void changeState(WriterState next) {
-    checkState(
-        state.canChangeTo(next),
-        "job %s cannot change from %s to %s",
-        log.getSpec().getName(),
-        state,
-        next);
-    state = next;
-    checkpoints.cancelBarrierTimer();
-  }
-
-  private @Nullable WriterGeneration findGeneration() {
-    return state instanceof WriterState.Active active ? active.generation() : null;
-  }
-
-  private WriterSessions.Writer getWriter(WriterId id) {
-    WriterGeneration current = findGeneration();
-    WriterSessions.Writer writer =
-        current != null && current.getNumber() == id.getGeneration()
-            ? current.getSessions().findWriter(id.getWorker())
-            : null;
-    if (writer == null) {
+  private WriterGroup getGroup(WriterId id) {
+    WriterGroup group = groups.findGroup(id.getWorker(), id.getGeneration());
+    if (group == null) {
       throw Term.createStaleCallerError(id.getGeneration(), log.getWriters().getGeneration());
     }
-    return writer;
+    return group;
   }
 
-  private void abortGeneration(String cause) {
-    term.recordEvent(
-        "job "
-            + log.getSpec().getName()
-            + ": recovering from epoch "
-            + log.getCommittedEpoch()
-            + ": "
-            + cause);
-    rollbackCount += state instanceof WriterState.Active ? 1 : 0;
-    checkpoints.recordAbort();
-    dropGeneration();
+  private void failGroups(WriterFailureDetector.Failure failure) {
+    recordEvent("recovering from epoch " + log.getCommittedEpoch() + ": " + failure.cause());
+    rollbackCount += failure.groups().stream().allMatch(WriterGroup::isFenced) ? 0 : 1;
+    fenceGroups(failure.groups());
+  }
+
+  private void failAllGroups(String cause) {
+    failGroups(new WriterFailureDetector.Failure(groups.listGroups(), cause));
+    term.invalidateAssignments(groups.listNodeIds());
   }
 
   /** No checkpoint may complete during a loss of metadata, and no worker is to blame for that. */
   private void stopWriters() {
-    if (state instanceof WriterState.Active && !(state instanceof WriterState.Committing)) {
-      checkpoints.recordAbort();
-      dropGeneration();
-      invalidateAssignments();
+    if (groups.hasLiveGroup() && !isCommandPending) {
+      endAllGroups();
     }
   }
 
-  private void dropGeneration() {
-    changeState(new WriterState.Idle());
-    polls.setCreditHolders(List.of());
-    polls.releaseAll();
-    reportReplies.releaseAll();
+  private void endAllGroups() {
+    fenceGroups(groups.listGroups());
+    term.invalidateAssignments(groups.listNodeIds());
   }
 
-  private void startGeneration(PhaseKind kind) {
-    if (!group.canPlanWriters()) {
+  /**
+   * A fenced group keeps its credit until it is replaced, because the next leader may still adopt
+   * it.
+   */
+  private void fenceGroups(Collection<WriterGroup> fenced) {
+    groups.fenceGroups(placement.canContinueGroups() ? fenced : groups.listGroups());
+    committer.followGroups();
+    if (!groups.hasLiveGroup()) {
+      polls.setCreditHolders(List.of());
+    }
+    reportReplies.releaseAll();
+    polls.releaseUpdated();
+  }
+
+  private void replaceFencedGroups() {
+    if (placement.canPlanGroups()) {
+      fenceGroups(List.of());
+      startGroups(placement.planRecovery(), PhaseKind.RECOVERY);
+    } else if (!groups.hasLiveGroup()
+        && !placement.hasAvailableWorker()
+        && blobs.hasDegradedOpenBlob(log)) {
+      awaitCommand(placement.submitChanges(placement.planClosure()), _ -> {});
+    }
+  }
+
+  private void rescaleIfNeeded() {
+    if (!placement.needsRescale()) {
       return;
     }
-    if (state instanceof WriterState.Active) {
-      dropGeneration();
+    Plan changes = placement.planRescale();
+    if (changes.getGroupsCount() > 0) {
+      fenceGroups(
+          changes.getGroupsList().stream()
+              .flatMap(
+                  group -> groups.listOverlappingGroups(PhasePlan.getGroupRange(group)).stream())
+              .toList());
+      startGroups(changes, PhaseKind.RESCALE);
     }
-    Plan plan = group.planWriters();
-    long number = log.getWriters().getGeneration().value() + 1;
-    changeState(new WriterState.Planned());
+  }
+
+  private void startGroups(Plan changes, PhaseKind kind) {
     awaitCommand(
-        group.submitGeneration(plan),
-        () -> {
-          if (log.getWriters().getGeneration().value() != number) {
-            abortGeneration("a change of the job replaced the generation");
+        placement.submitChanges(changes),
+        generation -> {
+          boolean isNewPlan = !groups.hasLiveGroup();
+          if (log.getWriters().getGeneration().value() != generation
+              || !(isNewPlan || placement.coversSplitsAndColumns())) {
+            failAllGroups("a change of the job replaced the generation");
             return;
           }
-          WriterGeneration started = WriterGeneration.startGeneration(term, log, kind);
-          changeState(new WriterState.Starting(started));
-          polls.setCreditHolders(started.getSessions().listSessions());
-          invalidateAssignments();
-          term.recordEvent(
-              "job "
-                  + log.getSpec().getName()
-                  + ": generation "
-                  + number
-                  + " has "
-                  + plan.getParallelism()
-                  + " writers on "
-                  + plan.getGroupsCount()
-                  + " workers");
+          List<WriterGroup> changed = new ArrayList<>(groups.listGroups());
+          changed.removeIf(group -> !group.isFenced());
+          List<WriterGroup> added = groups.startGroups(kind);
+          changed.addAll(added);
+          committer.followGroups();
+          polls.setCreditHolders(groups.listSessions());
+          if (isNewPlan) {
+            failureDetector.recordNewPlan();
+          } else {
+            failureDetector.recordReplacement();
+          }
+          term.invalidateAssignments(changed.stream().map(WriterGroup::getNodeId).toList());
+          recordEvent(
+              "generation %d %s %d writers on %d workers"
+                  .formatted(
+                      generation,
+                      isNewPlan ? "has" : "restarts",
+                      changes.getGroupsList().stream().mapToInt(ActorGroup::getActorsCount).sum(),
+                      added.stream().map(WriterGroup::getNodeId).distinct().count()));
         });
   }
 
-  /** Without a worker, a generation that never runs closes the blobs of its predecessor. */
-  private void closeOpenBlobs() {
-    changeState(new WriterState.Planned());
-    awaitCommand(group.submitGeneration(log.getWriters().getPlan()), this::dropGeneration);
-  }
-
-  /** An adoption, a rescale and the end of the input do not wait for the rest of the interval. */
-  private void issueBarrierWhenDue(WriterGeneration current) {
-    if (checkpoints.tryOpenCheckpoint(
-        current,
-        () ->
-            current.isResuming()
-                || current.needsFinalBarrier()
-                || group.needsRescale(current)
-                || needsEarlyBarrier(current))) {
-      deadlineStarted = false;
-      changeState(new WriterState.Collecting(current));
+  private void issueBarrierWhenDue(BooleanSupplier isUrgent) {
+    if (committer.tryIssueBarrier(isUrgent)) {
+      failureDetector.recordBarrier(committer.getBarrierEpoch(), committer.getSegmentEndNanos());
       polls.releaseAll();
     }
   }
 
   /**
-   * Only a segment closes a blob, and only a closed blob is repaired or moved. A pause waits for
-   * one.
+   * A rescale and the end of the input do not wait for the rest of the interval. Only a segment
+   * closes a blob, and only a closed blob is repaired or moved. A pause waits for one.
    */
-  private boolean needsEarlyBarrier(WriterGeneration current) {
-    return term.getLoop().getNanoTime() - current.getSegmentEndNanos()
-            > EARLY_BARRIER_INTERVAL.toNanos()
-        && (blobs.hasDegradedOpenBlob(log) || isPausePending());
+  private boolean needsEarlyBarrier() {
+    return committer.needsFinalBarrier()
+        || placement.needsRescale()
+        || (term.getLoop().getNanoTime() - committer.getSegmentEndNanos()
+                > EARLY_BARRIER_INTERVAL.toNanos()
+            && (blobs.hasDegradedOpenBlob(log) || isPausePending()));
   }
 
   private boolean isPausePending() {
     return log.isPaused() && polls.hasOutstandingBytes();
   }
 
-  private void commitCheckpoint(WriterGeneration current) {
-    changeState(new WriterState.Committing(current));
-    awaitCommand(
-        checkpoints.commitCheckpoint(current.getOpenCheckpoint()),
-        () -> completeCheckpoint(current));
-  }
-
-  private void completeCheckpoint(WriterGeneration current) {
-    checkpoints.recordCommit(current.getBarrierEpoch());
-    current.closeCheckpoint(polls);
-    changeState(new WriterState.Running(current));
-    onCheckpoint.run();
-    reportReplies.releaseAll();
-    if (log.hasInputEnded()) {
-      term.recordEvent(
-          "job "
-              + log.getSpec().getName()
-              + ": the input ended in epoch "
-              + log.getCommittedEpoch());
-      dropGeneration();
-      invalidateAssignments();
-    } else if (group.needsRescale(current)) {
-      startGeneration(PhaseKind.RESCALE);
+  private void commitEpoch(List<EpochCommitter.Contribution> epoch) {
+    if (!epoch.isEmpty()) {
+      awaitCommand(committer.submitEpoch(epoch), _ -> completeEpoch(epoch));
     }
   }
 
-  /** Concerns only the workers of the last assigned plan and of the current one. */
-  private void invalidateAssignments() {
-    Plan previous = assignedPlan;
-    assignedPlan = log.getWriters().getPlan();
-    term.invalidateAssignments(
-        Stream.of(previous, assignedPlan)
-            .flatMap(plan -> plan.getGroupsList().stream())
-            .map(actors -> actors.getWorker().getNodeId())
-            .toList());
+  /** Moves the epoch's bytes from the credit to the backlog. */
+  private void completeEpoch(List<EpochCommitter.Contribution> epoch) {
+    committer.recordCommit(epoch);
+    for (EpochCommitter.Contribution contribution : epoch) {
+      for (WriterGroup.Segment segment : contribution.segments()) {
+        polls.recordEpochBytes(contribution.group().getSession(), segment.getStoredBytes());
+      }
+    }
+    placement.recordEpoch(epoch);
+    onCheckpoint.run();
+    reportReplies.releaseAll();
+    if (log.hasInputEnded()) {
+      recordEvent("the input ended in epoch " + log.getCommittedEpoch());
+      endAllGroups();
+    } else if (groups.isPlanCurrent()) {
+      rescaleIfNeeded();
+    }
   }
 
-  private void awaitCommand(CompletableFuture<CommandResult> result, Runnable onApplied) {
-
+  /** A failed command may still be applied, so only a replacement of all groups follows it. */
+  private <T> void awaitCommand(CompletableFuture<T> result, Consumer<T> onApplied) {
+    isCommandPending = true;
     result.whenComplete(
-        (_, failure) -> {
-          if (state instanceof WriterState.Stopped || log.isDropped()) {
+        (value, failure) -> {
+          if (stopped || log.isDropped()) {
             return;
           }
-
+          isCommandPending = false;
           if (failure == null) {
-            onApplied.run();
+            onApplied.accept(value);
             advanceState();
           } else {
-            abortGeneration(RpcException.convertFailure(failure).getError().getMessage());
-            invalidateAssignments();
+            failAllGroups(RpcException.convertFailure(failure).getError().getMessage());
           }
         });
+  }
+
+  private void recordEvent(String message) {
+    term.recordEvent("job " + log.getSpec().getName() + ": " + message);
   }
 
   private final class PollDriver implements WriterPolls.Driver {
     @Override
     public WriterSession getSession(WriterId writer) {
-      return getWriter(writer).session();
+      return getGroup(writer).getSession();
     }
 
     @Override
@@ -521,17 +499,17 @@ public final class WriterController implements WriteProtocol {
 
     @Override
     public void completeResponse(WriterSession session, PollWriterResponse.Builder response) {
-      WriterGeneration current = requireNonNull(findGeneration());
-      long barrierDelayNanos = current.getSegmentEndNanos() - term.getLoop().getNanoTime();
+      WriterGroup group = getGroup(session.getId());
+      long barrierEpoch = group.limitBarrier(committer.getBarrierEpoch());
+      long barrierDelayNanos = committer.getSegmentEndNanos() - term.getLoop().getNanoTime();
       response
-          .setBarrierEpoch(current.getBarrierEpoch())
-          .setNeedsReport(current.needsReport(getWriter(session.getId())))
+          .setBarrierEpoch(barrierEpoch)
+          .setNeedsReport(!group.hasReported(barrierEpoch))
           .setBarrierDelayUs(Math.max(0, Math.ceilDiv(barrierDelayNanos, 1_000)))
           .setNextBarrierInMs(
-              Math.max(0, TimeUnit.NANOSECONDS.toMillis(checkpoints.getNanosUntilDue())))
+              Math.max(0, TimeUnit.NANOSECONDS.toMillis(committer.getNanosUntilDue())))
           .setRowsPerSecond(
-              log.getSpec().getSource().getRowsPerSecond()
-                  * current.getSessions().getSourceShare(session));
+              log.getSpec().getSource().getRowsPerSecond() * groups.getSourceShare(session));
     }
   }
 }

@@ -14,6 +14,7 @@ import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -115,10 +116,11 @@ public final class WriterPolls {
 
   /** Answers now if {@code hasUpdate} or the writer can use new credit, and else holds the poll. */
   public CompletableFuture<PollWriterResponse> answerPoll(
-      WriterSession session, PollWriterRequest poll, boolean hasUpdate) {
+      WriterSession session, PollWriterRequest poll, BooleanSupplier hasUpdate) {
     return (canHoldLong(session) ? longPolls : shortPolls)
         .answerPoll(
-            () -> hasUpdate || poll.getPollNumber() <= 1 || canUnblockWriter(session),
+            () ->
+                hasUpdate.getAsBoolean() || poll.getPollNumber() <= 1 || canUnblockWriter(session),
             () -> createResponse(driver.getSession(poll.getWriter())));
   }
 
@@ -138,6 +140,12 @@ public final class WriterPolls {
       longPolls.releaseUpdated();
     }
     releaseExpired();
+  }
+
+  /** Answers the polls whose {@code hasUpdate} has become true. */
+  void releaseUpdated() {
+    shortPolls.releaseUpdated();
+    longPolls.releaseUpdated();
   }
 
   void releaseExpired() {

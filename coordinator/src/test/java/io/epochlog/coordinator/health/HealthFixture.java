@@ -26,7 +26,7 @@ final class HealthFixture {
 
   HealthFixture(int workerCount) {
     health = new NodeHealth(() -> nowNanos, events::add);
-    monitor = new WriterMonitor(health, "log", Duration.ofSeconds(10));
+    monitor = new WriterMonitor(health, Duration.ofSeconds(10));
     workerIds = IntStream.range(0, workerCount).mapToObj(index -> "worker-" + index).toList();
     health.setUpWorkerIds(workerIds);
     startGeneration();
@@ -45,14 +45,15 @@ final class HealthFixture {
     plannedIds = workerIds.stream().filter(id -> !health.isExcluded(id)).toList();
     VnodeRange vnodes = new VnodeRange(0, 100 * workerIds.size());
     monitor.startGeneration(
-        Maps.toMap(plannedIds, id -> vnodes.getPart(plannedIds.indexOf(id), plannedIds.size())));
+        Maps.toMap(
+            plannedIds, id -> List.of(vnodes.getPart(plannedIds.indexOf(id), plannedIds.size()))));
     runCheckpoints(1, id -> createSample(id, 20));
   }
 
   void runCheckpoints(int count, Function<String, WriterSample> sampler) {
     for (int index = 0; index < count; index++) {
       advanceTime(1000);
-      monitor.openCheckpoint(1_000_000_000);
+      monitor.openCheckpoint(1_000_000_000, nowNanos);
       plannedIds.stream().map(sampler).forEach(monitor::recordReport);
     }
   }
@@ -61,7 +62,7 @@ final class HealthFixture {
    * Returns the time after which a checkpoint without reports of {@code missingIds} is abandoned.
    */
   long measureDeadlineMillis(Set<String> missingIds, Function<String, WriterSample> sampler) {
-    monitor.openCheckpoint(1_000_000_000);
+    monitor.openCheckpoint(1_000_000_000, nowNanos);
     plannedIds.stream()
         .filter(id -> !missingIds.contains(id))
         .map(sampler)

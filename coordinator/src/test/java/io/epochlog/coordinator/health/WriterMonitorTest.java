@@ -30,7 +30,7 @@ class WriterMonitorTest {
 
   @Test
   void doesNotCountAnOutageOfTheBlobNodesTowardTheDeadline() {
-    fixture.monitor.openCheckpoint(1_000_000_000);
+    fixture.monitor.openCheckpoint(1_000_000_000, fixture.health.getNanoTime());
     fixture.workerIds.stream()
         .filter(id -> !id.equals(SUSPECT))
         .forEach(id -> fixture.monitor.recordReport(createSample(id, 20)));
@@ -254,7 +254,7 @@ class WriterMonitorTest {
   }
 
   @Test
-  void plansAgainInsteadOfBlamingTheWorkerWithAHotKey() {
+  void doesNotBlameTheWorkerWithAHotKey() {
     fixture.runCheckpoints(
         1200,
         id ->
@@ -263,7 +263,6 @@ class WriterMonitorTest {
                 : createSample(id, 20));
 
     assertThat(fixture.events).isEmpty();
-    assertThat(fixture.health.isUnbalanced("log")).isTrue();
   }
 
   @Test

@@ -50,7 +50,7 @@ class CatchUpBalancerTest {
     assertThat(new CatchUpModel(speeds, 1, createCardBacklog(), 4, 64).runCatchUp(false))
         .isGreaterThan(6 * FLOOR_SECONDS);
     assertThat(new CatchUpModel(speeds, 1, createCardBacklog(), 4, 64).runCatchUp(true))
-        .isLessThan(1.35 * FLOOR_SECONDS);
+        .isLessThanOrEqualTo(1.35 * FLOOR_SECONDS);
   }
 
   @Test

@@ -131,12 +131,10 @@ final class CatchUpModel {
                         processorCount,
                         0))
             .toList();
+    long[] loads = Arrays.stream(backlogRows).mapToLong(Math::round).toArray();
     writers =
-        new Planner(workers, backlogRows.length, "log")
-            .planWriters(
-                400,
-                backlogRows.length,
-                Arrays.stream(backlogRows).mapToLong(Math::round).toArray())
+        Plan.newBuilder()
+            .addAllGroups(new Planner(workers, "log", loads.length, loads).planAllGroups(400))
             .build();
     initialRows =
         new VnodeLoads(

@@ -25,10 +25,7 @@ class PlannerTest {
     List<AvailableWorker> workers = new ArrayList<>(createWorkers(3));
     workers.set(1, new AvailableWorker(workers.get(1).identity(), 1, 0, 0.5));
 
-    Plan plan =
-        new Planner(workers, VNODE_COUNT, "log")
-            .planWriters(100, VNODE_COUNT, new long[VNODE_COUNT])
-            .build();
+    Plan plan = planAllGroups(new Planner(workers, "log", VNODE_COUNT, new long[VNODE_COUNT]), 100);
 
     assertThat(plan.getGroupsList())
         .filteredOn(ActorGroup::hasWeight)
@@ -47,7 +44,7 @@ class PlannerTest {
     long[] loads = new long[VNODE_COUNT];
     Arrays.setAll(loads, vnode -> vnode < 512 ? 10_000 : 1_000);
 
-    Plan plan = createPlanner(7).planWriters(400, VNODE_COUNT, loads).build();
+    Plan plan = planAllGroups(new Planner(createWorkers(7), "log", VNODE_COUNT, loads), 400);
 
     assertThat(new PhasePlan(plan, VNODE_COUNT).getActorCount()).isEqualTo(400);
     double meanLoad = Arrays.stream(loads).sum() / 7.0;
@@ -62,7 +59,7 @@ class PlannerTest {
 
   @Test
   void cutsWritersOnlyBetweenSplitsAndIdlesTheSurplus() {
-    Plan plan = createPlanner(2).planWriters(8, 3, new long[VNODE_COUNT]).build();
+    Plan plan = planAllGroups(new Planner(createWorkers(2), "log", 3, new long[VNODE_COUNT]), 8);
 
     List<VnodeRange> ranges =
         plan.getGroupsList().stream()
@@ -108,9 +105,9 @@ class PlannerTest {
               .setMaxConnections(random.nextInt(1, 9))
               .build();
       List<AvailableWorker> workers = createWorkers(random.nextInt(1, 12));
-      Planner planner = new Planner(workers, vnodeCount, "log-" + i);
+      Planner planner = new Planner(workers, "log-" + i, splitRangeCount, loads);
 
-      Plan writers = planner.planWriters(parallelism, splitRangeCount, loads).build();
+      Plan writers = planAllGroups(planner, parallelism);
       Plan readers = planReaders(workers, parallelism, sink, loads);
 
       assertThat(new PhasePlan(writers, vnodeCount).getActorCount()).isEqualTo(parallelism);
@@ -119,7 +116,7 @@ class PlannerTest {
       assertThat(writers.getGroupsList())
           .map(ActorGroup::getWorker)
           .doesNotHaveDuplicates()
-          .hasSize(planner.countWriterWorkers(parallelism, splitRangeCount));
+          .hasSize(Math.min(workers.size(), Math.min(parallelism, splitRangeCount)));
       assertThat(readers.getGroupsList().stream().map(ActorGroup::getWorker).distinct())
           .hasSize(Math.min(workers.size(), readers.getGroupsCount()));
       assertThat(Iterables.concat(writers.getGroupsList(), readers.getGroupsList()))
@@ -137,11 +134,11 @@ class PlannerTest {
         .build();
   }
 
-  private static Planner createPlanner(int workerCount) {
-    return new Planner(createWorkers(workerCount), VNODE_COUNT, "log");
+  private static Plan planAllGroups(Planner planner, int parallelism) {
+    return Plan.newBuilder().addAllGroups(planner.planAllGroups(parallelism)).build();
   }
 
-  private static List<AvailableWorker> createWorkers(int count) {
+  static List<AvailableWorker> createWorkers(int count) {
     return IntStream.range(0, count)
         .mapToObj(
             i ->

@@ -1,10 +1,16 @@
 package io.epochlog.simulation.invariant;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.ReplaceGroups;
 import io.epochlog.coordinator.proto.StartGeneration;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.PhaseId;
@@ -22,12 +28,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * A checkpoint is proposed, and a generation's first barrier is issued, only when exactly the
- * planned actors have reported. A report is rejected once a later generation has any of its vnodes.
+ * planned actors have reported, each in the generation of its group. A report is rejected once a
+ * later generation has any of its vnodes.
  */
 public final class PhasesNeedPlannedActors extends Invariant {
   private record GenerationKey(String logId, String sinkId, long generation) {
@@ -36,7 +44,7 @@ public final class PhasesNeedPlannedActors extends Invariant {
     }
   }
 
-  private record PlacedActor(WorkerIdentity worker, Actor actor) {}
+  private record PlacedActor(long generation, WorkerIdentity worker, Actor actor) {}
 
   private record ServerView(FakeNode server, String logId, String sinkId, int vnode) {}
 
@@ -59,10 +67,10 @@ public final class PhasesNeedPlannedActors extends Invariant {
     Multiset<PlacedActor> reported = HashMultiset.create();
     for (ReportPhaseRequest report : command.getCommitCheckpoint().getReportsList()) {
       require(
-          report.getPhase().equals(phase),
+          report.getPhase().toBuilder().setGeneration(phase.getGeneration()).build().equals(phase),
           "epoch %d counts a report of another phase",
           phase.getEpoch());
-      reported.addAll(placeActors(report.getWorker(), report.getActorsList()));
+      reported.addAll(placeActors(report));
     }
     require(
         reported.equals(plans.get(new GenerationKey(phase))),
@@ -77,20 +85,48 @@ public final class PhasesNeedPlannedActors extends Invariant {
       StartGeneration start = command.getStartGeneration();
       Multiset<PlacedActor> actors = HashMultiset.create();
       for (ActorGroup group : start.getPlan().getGroupsList()) {
-        actors.addAll(placeActors(group.getWorker(), group.getActorsList()));
+        actors.addAll(placeActors(start.getGeneration(), group.getWorker(), group.getActorsList()));
       }
       GenerationKey key =
           new GenerationKey(start.getLogId(), start.getSinkId(), start.getGeneration());
       plans.put(key, actors);
       unstartedActors.put(key, new HashSet<>(actors));
+    } else if (command.hasReplaceGroups()) {
+      recordReplacement(command.getReplaceGroups());
     } else if (command.hasCommitCheckpoint()) {
       PhaseId phase = command.getCommitCheckpoint().getPhase();
       require(
-          !plans.containsKey(new GenerationKey(phase.getLogId(), "", phase.getGeneration() + 1)),
+          !unstartedActors.containsKey(
+              new GenerationKey(phase.getLogId(), "", phase.getGeneration() + 1)),
           "epoch %d was committed by the replaced generation %d",
           phase.getEpoch(),
           phase.getGeneration());
     }
+  }
+
+  private void recordReplacement(ReplaceGroups command) {
+    List<ActorGroup> groups = command.getChanges().getGroupsList();
+    LongFunction<GenerationKey> createKey =
+        generation -> new GenerationKey(command.getLogId(), "", generation);
+    Multiset<PlacedActor> actors =
+        HashMultiset.create(
+            plans.getOrDefault(
+                createKey.apply(groups.getFirst().getGeneration() - 1), ImmutableMultiset.of()));
+    for (ActorGroup group : groups) {
+      VnodeRange vnodes = PhasePlan.getGroupRange(group);
+      // An idle actor has an empty range at the end of its group.
+      for (PlacedActor placed : List.copyOf(actors)) {
+        if (vnodes.contains(placed.actor().getVnodes().getEnd() - 1)) {
+          actors.remove(placed);
+          requireNonNull(unstartedActors.get(createKey.apply(placed.generation()))).remove(placed);
+        }
+      }
+      List<PlacedActor> added =
+          placeActors(group.getGeneration(), group.getWorker(), group.getActorsList());
+      actors.addAll(added);
+      unstartedActors.put(createKey.apply(group.getGeneration()), new HashSet<>(added));
+    }
+    plans.put(createKey.apply(groups.getLast().getGeneration()), actors);
   }
 
   @Override
@@ -120,14 +156,11 @@ public final class PhasesNeedPlannedActors extends Invariant {
         .forEach(view -> announcedGenerations.put(view, phase.getGeneration()));
   }
 
-  /** A generation of writers has all vnodes, for which the first stands. */
   private static Stream<ServerView> streamViews(
       FakeNode server, PhaseId phase, List<Actor> actors) {
     IntStream vnodes =
-        phase.getSinkId().isEmpty()
-            ? IntStream.of(0)
-            : IntStream.range(
-                actors.getFirst().getVnodes().getStart(), actors.getLast().getVnodes().getEnd());
+        IntStream.range(
+            actors.getFirst().getVnodes().getStart(), actors.getLast().getVnodes().getEnd());
     return vnodes.mapToObj(
         vnode -> new ServerView(server, phase.getLogId(), phase.getSinkId(), vnode));
   }
@@ -147,7 +180,7 @@ public final class PhasesNeedPlannedActors extends Invariant {
         announced);
     Set<PlacedActor> unstarted = unstartedActors.get(new GenerationKey(phase));
     if (unstarted != null && phase.getKind() != PhaseKind.CHECKPOINT) {
-      placeActors(report.getWorker(), report.getActorsList()).forEach(unstarted::remove);
+      placeActors(report).forEach(unstarted::remove);
     }
   }
 
@@ -162,7 +195,13 @@ public final class PhasesNeedPlannedActors extends Invariant {
         unstarted.size());
   }
 
-  private static List<PlacedActor> placeActors(WorkerIdentity worker, List<Actor> actors) {
-    return actors.stream().map(actor -> new PlacedActor(worker, actor)).toList();
+  private static List<PlacedActor> placeActors(ReportPhaseRequest report) {
+    return placeActors(
+        report.getPhase().getGeneration(), report.getWorker(), report.getActorsList());
+  }
+
+  private static List<PlacedActor> placeActors(
+      long generation, WorkerIdentity worker, List<Actor> actors) {
+    return actors.stream().map(actor -> new PlacedActor(generation, worker, actor)).toList();
   }
 }

@@ -18,17 +18,19 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One generation of one job's writer on this worker: its source, actors and {@link BarrierWriter}.
- * It has its own threads, so a source that is stuck delays no other generation or job. Confined to
- * the writers' loop.
+ * One writer group of one job on this worker: its source, actors and {@link BarrierWriter}. It has
+ * its own threads, so a source that is stuck delays no other generation or job. Confined to the
+ * writers' loop.
  */
 final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JobWriter.class);
@@ -81,10 +83,6 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     evictor = new ReaderEvictor(loop, resources, "evict-" + jobName, actors);
   }
 
-  JobResources getResources() {
-    return resources;
-  }
-
   WriterAssignment getAssignment() {
     return assignment;
   }
@@ -106,8 +104,10 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     return equal ? source : null;
   }
 
-  /** Creates the source, with retries, and then starts to poll it. */
-  void startSource(Callable<Source> sourceCreator) {
+  /**
+   * Creates the source, with retries, and then polls it, or the one that another group has by then.
+   */
+  void startSource(Callable<Source> sourceCreator, Supplier<Optional<CreatedSource>> sharedSource) {
     caller.callSource(
         () ->
             CreatedSource.prepareSource(
@@ -115,7 +115,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
                 resources.sourceAccount(),
                 new CoordinatorCheckpointReader(context, resources.logId()),
                 LogKeys.loadKey(assignment.getJob())),
-        this::startPolling,
+        created -> startPolling(sharedSource.get().orElse(created)),
         failure -> {
           String error = "the source cannot be created on this worker: " + failure;
           if (!error.equals(creationError)) {
@@ -123,7 +123,7 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
           }
           creationError = error;
           writer.reportInputStatus();
-          loop.schedule(options.retryDelay(), () -> startSource(sourceCreator));
+          loop.schedule(options.retryDelay(), () -> startSource(sourceCreator, sharedSource));
         });
   }
 

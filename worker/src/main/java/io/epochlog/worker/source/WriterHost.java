@@ -1,5 +1,10 @@
 package io.epochlog.worker.source;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.isolation.ConnectorThreads;
@@ -13,13 +18,15 @@ import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.WorkerOptions;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +50,10 @@ public final class WriterHost {
    */
   private final SequencedSet<PhaseId> closedPhases = new LinkedHashSet<>();
 
-  /** A fenced writer stays here while it is assigned. */
-  private Map<String, JobWriter> writersByLogId = new TreeMap<>();
+  private final Map<String, JobResources> resourcesByLogId = new HashMap<>();
+
+  /** One writer for each group. A fenced writer stays here while it is assigned. */
+  private ListMultimap<String, JobWriter> writersByLogId = LinkedListMultimap.create();
 
   private List<WriterAssignment> assignments = List.of();
   private Consumer<Map<String, Long>> closedWriterListener = _ -> {};
@@ -66,75 +75,102 @@ public final class WriterHost {
     this.pollMemory = new MemoryPool(options.buffers().workingBytes(), loop::getNanoTime);
   }
 
-  /** Sets what gets the generations, by log id, of the assigned writers that do not run. */
+  /** Sets what gets, for each log id, the generation of an assigned writer that does not run. */
   public void setClosedWriterListener(Consumer<Map<String, Long>> listener) {
     closedWriterListener = listener;
   }
 
   public void applyAssignments(List<WriterAssignment> newAssignments) {
     assignments = newAssignments;
-    Map<String, JobWriter> previousWriters = writersByLogId;
-    writersByLogId = new TreeMap<>();
+    ListMultimap<String, WriterAssignment> assignmentsByLogId =
+        Multimaps.index(assignments, WriterHost::getLogId);
+    ListMultimap<String, JobWriter> previousWriters = writersByLogId;
+    writersByLogId = LinkedListMultimap.create();
+    previousWriters.forEach(
+        (logId, writer) -> {
+          if (assignmentsByLogId.get(logId).stream()
+              .anyMatch(assignment -> standsFor(writer, assignment))) {
+            writersByLogId.put(logId, writer);
+          } else {
+            closeWriter(writer);
+          }
+        });
     for (WriterAssignment assignment : assignments) {
-      String logId = assignment.getStartPhase().getLogId();
-      JobWriter previous = previousWriters.remove(logId);
-      boolean current =
-          previous != null && getGeneration(previous.getAssignment()) >= getGeneration(assignment);
-      if (!current
+      if (findWriter(assignment).isEmpty()
           && !assignment.getAdopted()
           && !closedPhases.contains(assignment.getStartPhase())) {
-        writersByLogId.put(logId, replaceWriter(previous, assignment));
-      } else if (previous != null) {
-        writersByLogId.put(logId, previous);
+        startWriter(assignment, previousWriters.get(getLogId(assignment)));
       }
     }
-    for (JobWriter removed : previousWriters.values()) {
-      closeWriter(removed);
-      removed.getResources().closeAccounts();
+    for (String logId : previousWriters.keySet()) {
+      if (!writersByLogId.containsKey(logId)) {
+        requireNonNull(resourcesByLogId.remove(logId)).closeAccounts();
+      }
     }
     reportClosedWriters();
+  }
+
+  /** A running writer of a later generation shows that a deposed leader has sent the assignment. */
+  private static boolean standsFor(JobWriter writer, WriterAssignment assignment) {
+    WriterAssignment own = writer.getAssignment();
+    return getGeneration(own) == getGeneration(assignment)
+        || (getGeneration(own) > getGeneration(assignment)
+            && !writer.isClosed()
+            && VnodeRanges.fromMessage(own.getVnodes())
+                .overlaps(VnodeRanges.fromMessage(assignment.getVnodes())));
+  }
+
+  private Optional<JobWriter> findWriter(WriterAssignment assignment) {
+    return writersByLogId.get(getLogId(assignment)).stream()
+        .filter(writer -> standsFor(writer, assignment))
+        .findFirst();
   }
 
   private void reportClosedWriters() {
     Map<String, Long> generationsByLogId = new TreeMap<>();
     for (WriterAssignment assignment : assignments) {
-      String logId = assignment.getStartPhase().getLogId();
-      JobWriter writer = writersByLogId.get(logId);
-      if (writer == null
-          || writer.isClosed()
-          || getGeneration(writer.getAssignment()) < getGeneration(assignment)) {
-        generationsByLogId.put(logId, getGeneration(assignment));
+      if (findWriter(assignment).map(JobWriter::isClosed).orElse(true)) {
+        generationsByLogId.putIfAbsent(getLogId(assignment), getGeneration(assignment));
       }
     }
     closedWriterListener.accept(generationsByLogId);
   }
 
-  private JobWriter replaceWriter(@Nullable JobWriter previous, WriterAssignment assignment) {
+  /** The groups of a job share one source, so that their readers can share its connections. */
+  private Optional<CreatedSource> findSharedSource(
+      WriterAssignment assignment, List<JobWriter> writers) {
+    return threads.findRefusal(getLogId(assignment)).isPresent()
+        ? Optional.empty()
+        : writers.stream()
+            .flatMap(writer -> Stream.ofNullable(writer.findReusableSource(assignment)))
+            .findFirst();
+  }
+
+  private void startWriter(WriterAssignment assignment, List<JobWriter> previousWriters) {
     JobSpec job = assignment.getJob();
-    CreatedSource reusable = previous == null ? null : previous.findReusableSource(assignment);
-    if (previous != null) {
-      closeWriter(previous);
-    }
-    String logId = assignment.getStartPhase().getLogId();
+    String logId = getLogId(assignment);
     JobResources resources =
-        previous != null
-            ? previous.getResources()
-            : new JobResources(
-                logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount());
+        resourcesByLogId.computeIfAbsent(
+            logId,
+            _ ->
+                new JobResources(
+                    logId, runtime, threads, sourceMemory.openAccount(), pollMemory.openAccount()));
     JobWriter writer =
         new JobWriter(context, resources, assignment, options, segments, this::reportClosedWriters);
-    if (reusable != null && threads.findRefusal(logId).isEmpty()) {
-      writer.startPolling(reusable);
-    } else {
-      writer.startSource(() -> JobSources.createSource(connectors, assignment));
-    }
+    writersByLogId.put(logId, writer);
+    findSharedSource(assignment, previousWriters)
+        .ifPresentOrElse(
+            writer::startPolling,
+            () ->
+                writer.startSource(
+                    () -> JobSources.createSource(connectors, assignment),
+                    () -> findSharedSource(assignment, writersByLogId.get(logId))));
     LOG.info(
         "Job {}: started {} writer actors for vnodes {} in generation {}",
         job.getName(),
         assignment.getActorsCount(),
         VnodeRanges.fromMessage(assignment.getVnodes()),
         getGeneration(assignment));
-    return writer;
   }
 
   private void closeWriter(JobWriter writer) {
@@ -143,6 +179,10 @@ public final class WriterHost {
     if (closedPhases.size() > MAX_CLOSED_PHASE_COUNT) {
       closedPhases.removeFirst();
     }
+  }
+
+  private static String getLogId(WriterAssignment assignment) {
+    return assignment.getStartPhase().getLogId();
   }
 
   private static long getGeneration(WriterAssignment assignment) {

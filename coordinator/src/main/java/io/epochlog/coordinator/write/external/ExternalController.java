@@ -278,7 +278,7 @@ public final class ExternalController implements WriteProtocol {
       updateSessions();
     }
     space.checkNotStalled(session);
-    return polls.answerPoll(session, poll, false);
+    return polls.answerPoll(session, poll, () -> false);
   }
 
   @Override

@@ -1,0 +1,247 @@
+package io.epochlog.coordinator.write;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.coordinator.blobs.BlobNodeRegistry;
+import io.epochlog.coordinator.blobs.ExtentVerifier;
+import io.epochlog.coordinator.proto.CommandResult;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
+import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
+import io.epochlog.coordinator.write.checkpoint.CheckpointTimer;
+import io.epochlog.coordinator.write.checkpoint.CompletionRecorder;
+import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.PhaseId;
+import io.epochlog.rpc.proto.PhaseKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Issues the barriers of one log, and commits the segments of its groups as epochs.
+ *
+ * <p>One barrier is open at a time, so the only one that any leader can have issued beyond the last
+ * checkpoint is that of {@link LogState#getNextEpoch}. It stays open while groups are replaced: the
+ * others' reports still count, and a new group's first segment ends at it.
+ */
+final class EpochCommitter {
+  /** The segments that one group adds to an epoch. */
+  record Contribution(WriterGroup group, List<WriterGroup.Segment> segments) {}
+
+  private final Term term;
+  private final LogState log;
+  private final WriterGroups groups;
+  private final ExtentVerifier extents;
+  private final CompletionRecorder completions;
+  private final BarrierSchedule schedule;
+  private final CheckpointTimer timer;
+  private final Runnable onDue;
+  private @Nullable ScheduledTask barrierTimer;
+  private long barrierEpoch;
+  private long segmentEndNanos;
+  private boolean barrierOpen;
+  private boolean finalBarrierIssued;
+
+  /** The groups that have not reported the open barrier. */
+  private int missingCount;
+
+  /** {@code onDue} runs when a barrier may be issued. */
+  EpochCommitter(
+      Term term,
+      LogState log,
+      WriterGroups groups,
+      BlobNodeRegistry blobNodes,
+      CommandQueue backgroundCommands,
+      Runnable onDue) {
+    this.term = term;
+    this.log = log;
+    this.groups = groups;
+    this.onDue = onDue;
+    extents = new ExtentVerifier(term, blobNodes);
+    completions = new CompletionRecorder(term, log, backgroundCommands);
+    schedule = new BarrierSchedule(term.getLoop(), log);
+    timer = new CheckpointTimer(term.getLoop(), log);
+    segmentEndNanos = term.getLoop().getNanoTime();
+  }
+
+  /** Returns the last barrier that was issued, or 0. */
+  long getBarrierEpoch() {
+    return barrierEpoch;
+  }
+
+  /** Returns when the segments of the last barrier have ended, or will end. */
+  long getSegmentEndNanos() {
+    return segmentEndNanos;
+  }
+
+  /** Returns whether the last barrier's epoch is not committed yet. */
+  boolean isBarrierOpen() {
+    return barrierOpen;
+  }
+
+  boolean areReportsComplete() {
+    return barrierOpen && missingCount == 0;
+  }
+
+  /** Returns whether all splits have ended, and no barrier has been issued since. */
+  boolean needsFinalBarrier() {
+    return !finalBarrierIssued && groups.haveSplitsEnded();
+  }
+
+  /**
+   * Issues a barrier and returns true if one is due or {@code isUrgent}. Otherwise it schedules
+   * {@code onDue}.
+   */
+  boolean tryIssueBarrier(BooleanSupplier isUrgent) {
+    checkState(!barrierOpen, "a barrier follows epoch %s, which is open", barrierEpoch);
+    schedule.startIfNew();
+    if (schedule.followInterval()) {
+      cancelTimer();
+    }
+    long waitNanos = schedule.getNanosUntilAnnouncement(groups.countGroups());
+    if (waitNanos > 0 && !isUrgent.getAsBoolean()) {
+      scheduleTimer(waitNanos);
+      return false;
+    }
+    cancelTimer();
+    segmentEndNanos = schedule.chooseSegmentEndNanos(groups.countGroups());
+    schedule.recordBarrier(segmentEndNanos);
+    timer.recordBarrier(segmentEndNanos);
+    barrierEpoch = log.getNextEpoch().value();
+    barrierOpen = true;
+    finalBarrierIssued |= groups.haveSplitsEnded();
+    missingCount = groups.countGroups();
+    return true;
+  }
+
+  /** Records that {@code group} has just reported the open barrier. */
+  void recordReport(WriterGroup group) {
+    missingCount--;
+    timer.recordReport(group.getNodeId());
+  }
+
+  /** Follows a change of the groups. Without a live one, the open barrier becomes due again. */
+  void followGroups() {
+    finalBarrierIssued = false;
+    missingCount =
+        (int)
+            groups.listGroups().stream().filter(group -> !group.hasReported(barrierEpoch)).count();
+    if (!groups.hasLiveGroup()) {
+      cancelTimer();
+      if (barrierOpen) {
+        schedule.recordAbort();
+      }
+      barrierOpen = false;
+      barrierEpoch = 0;
+    }
+  }
+
+  /**
+   * Returns the segments of the open epoch, or nothing while it has to wait for a report or for the
+   * confirmation of a replica. A group whose replicas have lost a segment fails.
+   */
+  List<Contribution> collectEpoch() {
+    if (!areReportsComplete()) {
+      return List.of();
+    }
+    List<Contribution> epoch = new ArrayList<>();
+    for (WriterGroup group : groups.listGroups()) {
+      List<WriterGroup.Segment> segments = listConfirmedSegments(group);
+      if (!segments.isEmpty()) {
+        epoch.add(new Contribution(group, segments));
+      }
+    }
+    return epoch.size() == groups.countGroups() ? epoch : List.of();
+  }
+
+  private List<WriterGroup.Segment> listConfirmedSegments(WriterGroup group) {
+    try {
+      return group.listFinishedSegments(0).stream()
+          .takeWhile(
+              segment ->
+                  extents.areConfirmed(
+                      segment.listExtents(), segment.startVerification(term.getActiveNanos())))
+          .toList();
+    } catch (RpcException loss) {
+      group.recordFailure(loss.getError().getMessage());
+      return List.of();
+    }
+  }
+
+  /** Replicates the result of {@link #collectEpoch}. */
+  CompletableFuture<CommandResult> submitEpoch(List<Contribution> epoch) {
+    CommitCheckpoint.Builder command =
+        CommitCheckpoint.newBuilder()
+            .setPhase(
+                PhaseId.newBuilder()
+                    .setLogId(log.getId().toString())
+                    .setKind(PhaseKind.CHECKPOINT)
+                    .setGeneration(groups.getPlanGeneration())
+                    .setEpoch(barrierEpoch))
+            .setPreviousEpoch(log.getCommittedEpoch().value())
+            .setDueAtMs(schedule.getOldestDueAtMillis())
+            .setNextDueAtMs(schedule.getNextDueAtMillis());
+    // Concatenated protobuf messages parse as their merge.
+    ByteString encoded = command.build().toByteString();
+    for (Contribution contribution : epoch) {
+      for (WriterGroup.Segment segment : contribution.segments()) {
+        command.addAllReports(segment.getReports());
+        encoded = encoded.concat(segment.getEncodedReports());
+        extents.recordGrowth(segment.listExtents());
+      }
+    }
+    return term.getSharedCommands().submitCheckpoint(command.build(), encoded);
+  }
+
+  /** Records that {@link #submitEpoch} has succeeded. */
+  void recordCommit(List<Contribution> epoch) {
+    barrierOpen = false;
+    for (Contribution contribution : epoch) {
+      contribution.group().recordCommit(contribution.segments().getLast());
+    }
+    completions.recordCompletion(barrierEpoch);
+    timer.recordCommit(term.shouldBatchCheckpoints());
+    if (term.shouldBatchCheckpoints()) {
+      schedule.alignNextBarrier();
+    }
+    schedule.recordCheckpoint();
+  }
+
+  /** Returns the time until the next barrier is due, which is not positive if it is. */
+  long getNanosUntilDue() {
+    return schedule.getNanosUntilDue();
+  }
+
+  /** Adds the completion time of {@code checkpoint}, whose replication may still be pending. */
+  CheckpointRecord addCompletion(CheckpointRecord checkpoint) {
+    return completions.addCompletion(checkpoint);
+  }
+
+  private void scheduleTimer(long waitNanos) {
+    if (barrierTimer == null) {
+      barrierTimer =
+          term.getLoop()
+              .schedule(
+                  Duration.ofNanos(waitNanos),
+                  () -> {
+                    barrierTimer = null;
+                    onDue.run();
+                  });
+    }
+  }
+
+  void cancelTimer() {
+    if (barrierTimer != null) {
+      barrierTimer.cancel();
+      barrierTimer = null;
+    }
+  }
+}
