@@ -23,9 +23,6 @@ import java.util.SequencedMap;
  * They follow the head; while their sink is down, they only report.
  */
 final class LightSink {
-  /** From an answer to the next poll, a real sink task reads the epoch's indexes. */
-  private static final Duration INDEX_READ_TIME = Duration.ofMillis(3);
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   private final PollingClient client;
@@ -90,7 +87,7 @@ final class LightSink {
             client.call(Request.newBuilder().setPollLog(poll)),
             reply -> {
               commitThrough(reply.getPollLog().getThroughEpoch());
-              client.getLoop().schedule(INDEX_READ_TIME, this::pollLog);
+              pollLog();
             },
             _ -> client.getLoop().schedule(RETRY_DELAY, this::pollLog));
   }

@@ -276,16 +276,25 @@ public final class SinkTaskClient {
    * it asks by itself.
    */
   private CompletableFuture<PollLogResponse> joinSharedPoll(long afterEpoch) {
-    sharedPolls.pollsByEpoch.values().removeIf(CompletableFuture::isDone);
-    return sharedPolls
-        .pollsByEpoch
-        .computeIfAbsent(afterEpoch, epoch -> sendPoll(epoch, true))
+    return findOrSendSharedPoll(afterEpoch)
         .thenCompose(
-            response ->
-                response.getGenerationsByFirstVnodeOrDefault(sinkTaskId.getFirstVnode(), 0)
-                        == sinkTaskId.getGeneration()
-                    ? completedFuture(response)
-                    : sendPoll(afterEpoch, false));
+            response -> {
+              if (response.getGenerationsByFirstVnodeOrDefault(sinkTaskId.getFirstVnode(), 0)
+                  != sinkTaskId.getGeneration()) {
+                return sendPoll(afterEpoch, false);
+              }
+              // Sent before the epoch is read, the next poll is in time for the worker's next
+              // report.
+              if (pollListener == null && response.getThroughEpoch() == response.getHeadEpoch()) {
+                findOrSendSharedPoll(response.getHeadEpoch());
+              }
+              return completedFuture(response);
+            });
+  }
+
+  private CompletableFuture<PollLogResponse> findOrSendSharedPoll(long afterEpoch) {
+    sharedPolls.pollsByEpoch.values().removeIf(CompletableFuture::isDone);
+    return sharedPolls.pollsByEpoch.computeIfAbsent(afterEpoch, epoch -> sendPoll(epoch, true));
   }
 
   private CompletableFuture<PollLogResponse> sendPoll(long afterEpoch, boolean shared) {

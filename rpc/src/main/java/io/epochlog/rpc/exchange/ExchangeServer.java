@@ -46,14 +46,11 @@ public final class ExchangeServer implements RequestHandler {
     /** Answers the held heartbeat of a worker now, if it is soon due. */
     void releaseHeartbeatEarly(String workerId);
 
-    /** Returns how long a worker may delay a call, so that it travels with a report. */
+    /** Returns how long a call may wait for a report, and a report's answer for the commit. */
     Duration getMaxCallDelay();
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ExchangeServer.class);
-
-  /** How long the answers to the reports of an exchange wait for the checkpoint's commit. */
-  private static final Duration MAX_ANSWER_DELAY = Duration.ofMillis(150);
 
   /** Far more than the time between a live worker's heartbeats. */
   private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
@@ -177,6 +174,7 @@ public final class ExchangeServer implements RequestHandler {
     /** Empty unless the leader has accepted the last heartbeat. */
     private String workerId = "";
 
+    private Duration maxDelay = Duration.ZERO;
     private long nextSequence;
     private long sweptSequence;
     private @Nullable ScheduledTask answerTimer;
@@ -192,6 +190,7 @@ public final class ExchangeServer implements RequestHandler {
     /** Checkpoint reports go first, so that no other call delays a commit. */
     CompletableFuture<Reply> addExchange(List<ExchangeCall> calls) {
       nextSequence++;
+      maxDelay = host.getMaxCallDelay();
       if (!workerId.isEmpty()) {
         host.recordExchange(workerId);
       }
@@ -260,7 +259,7 @@ public final class ExchangeServer implements RequestHandler {
       if (!mayDelay) {
         queueReply();
       } else if (answerTimer == null) {
-        answerTimer = loop.schedule(MAX_ANSWER_DELAY, this::queueReply);
+        answerTimer = loop.schedule(maxDelay, this::queueReply);
       }
     }
 
@@ -303,7 +302,7 @@ public final class ExchangeServer implements RequestHandler {
     private Response takeAnswers() {
       Response.Builder response = Response.newBuilder();
       ExchangeResponse.Builder exchange =
-          ExchangeResponse.newBuilder().setMaxCallDelayMs((int) host.getMaxCallDelay().toMillis());
+          ExchangeResponse.newBuilder().setMaxCallDelayMs((int) maxDelay.toMillis());
       long byteCount = 0;
       while (!answers.isEmpty() && byteCount < ExchangeRules.MAX_MESSAGE_BYTES) {
         Answer answer = answers.remove();
