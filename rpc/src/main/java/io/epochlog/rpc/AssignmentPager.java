@@ -49,7 +49,7 @@ public final class AssignmentPager {
   /**
    * Returns the next page for {@code poll}. Small writers go first, and wait for no large one.
    *
-   * @param termId differs between leaders, so that no assignment has parts from two of them
+   * @param termId differs between leaders, so that no writer has parts from two of them
    */
   public static PollAssignmentsResponse.Builder createPage(
       PollAssignmentsRequest poll,
@@ -74,7 +74,7 @@ public final class AssignmentPager {
   }
 
   private void addWriter(WriterAssignment writer) {
-    long id = computeId(writer.getStartPhase(), writer.getActorsList());
+    long id = computeId(termId, writer.getStartPhase(), writer.getActorsList());
     int splitCount = writer.getSplitsCount();
     index.addWriterIds(id).addSplitCounts(splitCount);
     Integer receivedCount = splitCountsByWriterId.get(id);
@@ -84,7 +84,7 @@ public final class AssignmentPager {
     List<SplitState> missing =
         writer.getSplitsList().subList(receivedCount == null ? 0 : receivedCount, splitCount);
     WriterAssignment part =
-        (receivedCount == null ? writer.toBuilder().clearSplits() : WriterAssignment.newBuilder())
+        (receivedCount == null ? createFirstPart(writer) : WriterAssignment.newBuilder())
             .setAssignmentId(id)
             .addAllSplits(limitSplits(missing, remainingBytes))
             .build();
@@ -92,9 +92,18 @@ public final class AssignmentPager {
     remainingBytes -= part.getSerializedSize();
   }
 
-  /** A sink task uses its assignment only to start, so later truncation points need not be sent. */
+  /** A worker never starts an adopted writer, so it needs no specification for it. */
+  private static WriterAssignment.Builder createFirstPart(WriterAssignment writer) {
+    WriterAssignment.Builder part = writer.toBuilder().clearSplits();
+    return writer.getAdopted() ? part.clearJob().clearSinks() : part;
+  }
+
+  /**
+   * A sink task uses its assignment only to start, so neither later truncation points nor another
+   * leader's version of it need be sent. Only the leader that starts it knows the kind of phase.
+   */
   private void addReader(Reader reader) {
-    long id = computeId(reader.startPhase(), reader.actors());
+    long id = computeId(0, reader.startPhase().toBuilder().clearKind().build(), reader.actors());
     index.addReaderIds(id);
     if (remainingBytes > 0 && !readerIds.contains(id)) {
       ReaderAssignment part = reader.factory().get().toBuilder().setAssignmentId(id).build();
@@ -103,9 +112,9 @@ public final class AssignmentPager {
     }
   }
 
-  private long computeId(PhaseId startPhase, List<Actor> actors) {
+  private static long computeId(long salt, PhaseId startPhase, List<Actor> actors) {
     Hasher hasher =
-        Hashing.murmur3_128().newHasher().putLong(termId).putBytes(startPhase.toByteArray());
+        Hashing.murmur3_128().newHasher().putLong(salt).putBytes(startPhase.toByteArray());
     actors.forEach(actor -> hasher.putBytes(actor.toByteArray()));
     return hasher.hash().asLong();
   }

@@ -32,7 +32,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   /**
    * Timing of retries and probes.
    *
-   * @param attemptTimeout the timeout of a probe, and the time after which a lost attempt is
+   * @param attemptTimeout the time after which a lost attempt or probe is
    *     repeated; see {@link Endpoint#callUntilLost}
    * @param probeDelay how long calls may go unanswered before probing starts
    * @param leaderProbeDelay replaces {@code probeDelay} until a call to the known leader fails. It
@@ -95,7 +95,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   private static final int NONE = -1;
 
   /** Only a defect of the leader leaves a poll on a live connection unanswered for so long. */
-  private static final Duration MAX_POLL_ATTEMPT_DURATION = Duration.ofMinutes(1);
+  static final Duration MAX_POLL_ATTEMPT_DURATION = Duration.ofMinutes(1);
 
   /** How much longer than {@link Options#maxRetryDelay} a call waits once probes have started. */
   private static final int PROBING_DELAY_FACTOR = 10;
@@ -446,7 +446,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
       abandonAttempt();
       Duration delay = backoff.drawDelay();
       if (leaderIndex == NONE
-          && (searcher == null ? isProbing() : searcher.leaderIndex != targetIndex)) {
+          && (searcher == null ? lostLeader || isProbing() : searcher.leaderIndex != targetIndex)) {
         // A probe resends this call once there is a leader. Retries by every call of a large
         // cluster would saturate the coordinators that are electing one.
         delay = options.maxRetryDelay().multipliedBy(PROBING_DELAY_FACTOR);

@@ -135,10 +135,11 @@ final class LeaderProber {
   private CompletableFuture<Void> sendProbe(
       CoordinatorAddress coordinator, ProbeLeaderRequest.Builder probe) {
     return endpoint
-        .call(
+        .callUntilLost(
             coordinator.rpcAddress(),
             Request.newBuilder().setProbeLeader(probe).build(),
-            options.attemptTimeout())
+            options.attemptTimeout(),
+            CoordinatorClient.MAX_POLL_ATTEMPT_DURATION)
         .thenAccept(reply -> reply.payload().release());
   }
 }

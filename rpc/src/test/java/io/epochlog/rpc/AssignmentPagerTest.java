@@ -48,6 +48,20 @@ class AssignmentPagerTest {
   }
 
   @Test
+  void sendsNoSpecificationAfterATakeover() {
+    PollAssignmentsResponse.Builder assignments = createAssignments(1, 1).toBuilder();
+    assignments.getWritersBuilder(0).addSinksBuilder().setName("sink");
+    sendAllPages(assignments.build(), 1);
+    assignments.getWritersBuilder(0).setAdopted(true).clearSplits();
+
+    PollAssignmentsResponse page = createPage(assignments.build(), 2);
+
+    assertThat(page.getReadersList()).isEmpty();
+    assertThat(page.getWriters(0).getSinksList()).isEmpty();
+    assertThat(assembler.addPage(page).getReadersCount()).isOne();
+  }
+
+  @Test
   void startsASmallWriterFirstAndKeepsTheRestUntilTheLastPage() {
     sendAllPages(createAssignments(1, 1), 1);
     PollAssignmentsResponse.Builder next = createAssignments(2, 1000).toBuilder();

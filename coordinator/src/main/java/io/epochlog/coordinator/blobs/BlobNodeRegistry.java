@@ -166,7 +166,9 @@ public final class BlobNodeRegistry {
               term.getState().getBlobNodes().containsKey(nodeId)
                   && !hasBeenSilentFor(nodeId, term.getOptions().blobNodeTimeout());
           if (up ? upNodeIds.add(nodeId) : upNodeIds.remove(nodeId)) {
-            term.recordEvent(nodeId + (up ? " is up" : " is down"));
+            if (!up || term.hasElapsed(0, term.getOptions().blobNodeTimeout())) {
+              term.recordEvent(nodeId + (up ? " is up" : " is down"));
+            }
             if (up) {
               evidence.recordReturn(nodeId);
             } else {

@@ -22,6 +22,11 @@ public interface ReplicatedLog {
   /** Returns the leader, as far as this node knows. */
   Optional<NodeId> findLeader();
 
+  /** Returns whether {@link #findLeader} names a leader that keeps up with its requests. */
+  default boolean hasResponsiveLeader() {
+    return findLeader().isPresent();
+  }
+
   /** Describes each member of the group, as the leader sees it. */
   List<NodeStatus> getMemberStatuses();
 

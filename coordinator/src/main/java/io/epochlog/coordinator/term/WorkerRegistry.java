@@ -116,7 +116,10 @@ public final class WorkerRegistry {
     if (session.up == session.left) {
       session.up = !session.left;
       sessionsChanged = true;
-      term.recordEvent(worker.getNodeId() + (session.up ? " is up" : " has left"));
+      if (session.left || poll.getNewProcess() || hasHeartbeatsFromLiveWorkers()) {
+        // The nodes that a new leader finds running are no event.
+        term.recordEvent(worker.getNodeId() + (session.up ? " is up" : " has left"));
+      }
     }
     registerWorker(poll);
     return isNewProcess;

@@ -55,6 +55,9 @@ public final class GroupMonitor {
   /** After this silence of a leader its followers send reports too, and so see a refusal. */
   private static final long LATE_REPORT_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A peer that starts sends its own reports, so connecting to a dead one is not urgent. */
+  private static final long RECONNECT_NANOS = Duration.ofMillis(500).toNanos();
+
   private static final long WORKER_SILENCE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long LAST_ENTRY_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(2);
@@ -530,7 +533,7 @@ public final class GroupMonitor {
           boolean due =
               (measuring || late)
                   && session.getNanosSinceSend(loop.getNanoTime())
-                      >= factor * REPORT_INTERVAL_NANOS;
+                      >= (session.isRefusing() ? RECONNECT_NANOS : factor * REPORT_INTERVAL_NANOS);
           boolean sampling =
               measuring
                   && tickRate == TickRate.FAST_SAMPLING

@@ -113,9 +113,12 @@ final class LeaderMonitor {
 
   /**
    * Packet loss and short bursts escape a few samples a second, so a long delay raises the rate.
+   * A busy leader causes such delays itself, and further samples would add to its load.
    */
   void recordRoundTrips(MemberReport leader, int longestMillis) {
-    if (longestMillis >= LeadershipPolicy.getMinDelayMillis(leader)) {
+    if (longestMillis >= LeadershipPolicy.getMinDelayMillis(leader)
+        && !leader.getLoopDelayed()
+        && !policy.isRecovering(sampler.getRunningNanos(), leader)) {
       fastSamplingEndNanos = sampler.getRunningNanos() + FAST_SAMPLING_NANOS;
     }
   }

@@ -151,15 +151,11 @@ final class LeadershipPolicy {
       long nowNanos, MemberReport leader, List<MemberReport> followers) {
     Delay current = findLongestDelay(leader, DelaySummary::getCurrentMs);
     Delay sustained = findLongestDelay(leader, DelaySummary::getSustainedMs);
-    boolean settled = nowNanos - termStartNanos >= SETTLING_DURATION.toNanos();
     if (nowNanos - termStartNanos >= SETTLING_DURATION.toNanos() / 2
         && DELAY_FACTOR * sustained.millis() <= inheritedDelayMillis) {
       inheritedDelayMillis = 0;
     }
-    boolean recovering =
-        !settled
-            && (leader.getCpuPercent() >= BUSY_CPU_PERCENT
-                || nowNanos - termStartNanos < MIN_RECOVERY_DURATION.toNanos());
+    boolean recovering = isRecovering(nowNanos, leader);
     Optional<LeadershipMove> urgentMove =
         current.millis()
                     < getMinDelayMillis(leader)
@@ -194,8 +190,23 @@ final class LeadershipPolicy {
         : Optional.empty();
   }
 
-  /** Returns a move if, at the end of a survey, a follower reaches nodes that have no leader. */
+  /** Returns whether {@code leader} attributes its delays to the work of its takeover. */
+  boolean isRecovering(long nowNanos, MemberReport leader) {
+    Duration duration =
+        leader.getCpuPercent() >= BUSY_CPU_PERCENT ? SETTLING_DURATION : MIN_RECOVERY_DURATION;
+    return nowNanos - termStartNanos < duration.toNanos();
+  }
+
+  /**
+   * Returns a move if, at the end of a survey, a follower reaches nodes that have no leader. An
+   * overloaded leader stays unless it hears no node of a role, which its latency cannot explain.
+   */
   static Optional<LeadershipMove> checkReach(MemberReport leader, List<MemberReport> survey) {
+    if (leader.getLoopDelayed()
+        && Stream.of(NodeRole.values())
+            .allMatch(role -> role.getCount(leader.getReachedNodes()) > 0)) {
+      return Optional.empty();
+    }
     return listSuccessors(survey)
         .filter(follower -> needsSurvey(follower, survey))
         .sorted(Comparator.comparingDouble(follower -> -computeCoverage(follower, survey)))

@@ -44,6 +44,11 @@ final class PeerSession {
     lastConnectedActiveNanos = NEVER;
   }
 
+  /** Returns whether the peer has not been heard since its last refusal, or since the start. */
+  boolean isRefusing() {
+    return lastHeardActiveNanos == NEVER && lastSendNanos != NEVER;
+  }
+
   MemberReport getReport() {
     return report;
   }

@@ -25,6 +25,9 @@ final class ReachSurvey {
   /** Packet loss at a survey's end delays the followers' counts, which then rule them all out. */
   private static final Duration CONFIRMATION_PAUSE = Duration.ofMillis(1500);
 
+  /** Nodes also search while the leader is late, and a survey's probes would make it later. */
+  private static final Duration OVERLOAD_PAUSE = Duration.ofSeconds(5);
+
   private long number;
   private boolean open;
   private boolean foundDifference;
@@ -42,7 +45,7 @@ final class ReachSurvey {
     number = firstNumber;
   }
 
-  /** Returns whether a survey has just ended, with {@code members} as its result. */
+  /** Returns whether a survey has just ended, with {@code members} as its result. The leader is first. */
   boolean advanceState(long nowNanos, List<MemberReport> members) {
     boolean needed =
         members.stream()
@@ -53,6 +56,9 @@ final class ReachSurvey {
       minPause = Duration.ZERO;
     }
     Duration pause = needed ? minPause : routinePause;
+    if (members.getFirst().getLoopDelayed() && !members.getFirst().getWorkersSilent()) {
+      pause = pause.plus(OVERLOAD_PAUSE);
+    }
     if (nowNanos - lastChangeNanos < (open ? DURATION : pause).toNanos()) {
       return false;
     }

@@ -210,6 +210,14 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
             leader -> leader.equals(membership.self()) || monitor.findReport(leader).isPresent());
   }
 
+  @Override
+  public boolean hasResponsiveLeader() {
+    return findLeader()
+        .flatMap(monitor::findReport)
+        .filter(report -> !report.getLoopDelayed())
+        .isPresent();
+  }
+
   /** A member is up only if it has caught up, so it is safe to stop another one. */
   @Override
   public List<NodeStatus> getMemberStatuses() {
