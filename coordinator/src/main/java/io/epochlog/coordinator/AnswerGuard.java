@@ -38,11 +38,19 @@ final class AnswerGuard {
                   failure == null
                       ? mayUndoLaterAnswer(request, response)
                       : !RETRIED_CODES.contains(RpcException.convertFailure(failure).getCode());
-              return needsConfirmation
-                  ? term.readLinearizably(() -> answer).thenCompose(Function.identity())
-                  : answer;
+              return needsConfirmation ? confirmAnswer(request, answer) : answer;
             })
         .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Response> confirmAnswer(
+      Request request, CompletableFuture<Response> answer) {
+    CompletableFuture<Response> confirmed =
+        term.readLinearizably(() -> answer).thenCompose(Function.identity());
+    if (request.hasPollAssignments() && !answer.isCompletedExceptionally()) {
+      term.withholdHeartbeat(request.getPollAssignments().getWorker().getNodeId(), confirmed);
+    }
+    return confirmed;
   }
 
   private boolean mayUndoLaterAnswer(Request request, Response response) {

@@ -17,6 +17,7 @@ import io.epochlog.rpc.exchange.ExchangeServer;
 import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.NodeCounts;
+import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.RpcError;
@@ -41,7 +42,9 @@ import org.slf4j.LoggerFactory;
 public final class Coordinator
     implements ReplicatedStateMachine, RequestHandler, ExchangeServer.Host {
   private static final Logger EVENT_LOGGER = LoggerFactory.getLogger(Term.class);
-  private static final int MAX_PROBE_HOLD_MILLIS = 1_000;
+
+  /** Below the timeout of a probe in release 0.5.0. */
+  private static final int MAX_PROBE_HOLD_MILLIS = 900;
 
   private final NodeId self;
   private final EventLoop loop;
@@ -53,7 +56,7 @@ public final class Coordinator
   private volatile NodeCounts registeredNodeCounts = NodeCounts.getDefaultInstance();
   private long lastProbeNumber;
   private @Nullable Leader leader;
-  private @Nullable TakeoverGate takeoverGate;
+  private @Nullable RequestScheduler scheduler;
   private @Nullable AnswerGuard answerGuard;
 
   /** Creates a follower with empty metadata. */
@@ -117,7 +120,7 @@ public final class Coordinator
     Term term = new Term(loop, random, log, options, stateMachine, EVENT_LOGGER);
     log.describeMove().ifPresent(term::recordEvent);
     leader = new Leader(self, term);
-    takeoverGate = new TakeoverGate(term);
+    scheduler = new RequestScheduler(term);
     answerGuard = new AnswerGuard(term);
     leader.start();
     // The commit of this term's first entry has just confirmed the leadership.
@@ -176,7 +179,7 @@ public final class Coordinator
   public CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
     payload.release();
     Optional<CompletableFuture<Void>> release =
-        takeoverGate == null ? Optional.empty() : takeoverGate.holdRequest(request);
+        leader == null ? Optional.empty() : Objects.requireNonNull(scheduler).holdRequest(request);
     return release.isPresent()
         ? release.get().thenCompose(_ -> answerRequest(request))
         : answerRequest(request);
@@ -184,7 +187,7 @@ public final class Coordinator
 
   private CompletableFuture<Reply> answerRequest(Request request) {
     if (leader == null) {
-      int holdMillis = Math.min(request.getProbeLeader().getHoldMs(), MAX_PROBE_HOLD_MILLIS);
+      int holdMillis = chooseHoldMillis(request.getProbeLeader());
       return holdMillis > 0
           ? holdProbe(Duration.ofMillis(holdMillis))
           : CompletableFuture.failedFuture(createNotLeaderError());
@@ -196,6 +199,17 @@ public final class Coordinator
       answer = CompletableFuture.failedFuture(refusal);
     }
     return Objects.requireNonNull(answerGuard).guardAnswer(request, answer).thenApply(Reply::new);
+  }
+
+  /**
+   * A node's frequent probes show that it does not reach the leader. While there is none, or it is
+   * overloaded, every node probes, and would only delay the election and the commits.
+   */
+  private int chooseHoldMillis(ProbeLeaderRequest probe) {
+    boolean isFromNode = probe.hasWorkerId() || probe.hasBlobNodeId();
+    return isFromNode && probe.getHoldMs() > 0 && !log.hasResponsiveLeader()
+        ? MAX_PROBE_HOLD_MILLIS
+        : Math.min(probe.getHoldMs(), MAX_PROBE_HOLD_MILLIS);
   }
 
   private CompletableFuture<Reply> holdProbe(Duration holdDuration) {

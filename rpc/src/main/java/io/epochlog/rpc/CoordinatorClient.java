@@ -32,8 +32,8 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   /**
    * Timing of retries and probes.
    *
-   * @param attemptTimeout the time after which a lost attempt or probe is
-   *     repeated; see {@link Endpoint#callUntilLost}
+   * @param attemptTimeout the time after which a lost attempt or probe is repeated; see {@link
+   *     Endpoint#callUntilLost}
    * @param probeDelay how long calls may go unanswered before probing starts
    * @param leaderProbeDelay replaces {@code probeDelay} until a call to the known leader fails. It
    *     exceeds the longest poll, or every idle client would probe a healthy group.

@@ -52,6 +52,7 @@ public final class Term {
   private long lastTickNanos;
   private long activeNanos;
   private final Multiset<String> assignmentChangesByNodeId = HashMultiset.create();
+  private final Multiset<String> withheldWorkerIds = HashMultiset.create();
   private final long firstAssignmentVersion;
   private long assignmentVersion;
   private Runnable assignmentListener = () -> {};
@@ -174,6 +175,13 @@ public final class Term {
     activeNanos +=
         Math.min(nowNanos - lastTickNanos, MAX_TICKS_PER_PASS * options.tickInterval().toNanos());
     lastTickNanos = nowNanos;
+    withheldWorkerIds.elementSet().forEach(health::recordHeartbeat);
+  }
+
+  /** Counts a worker as heard until {@code answer} completes, because it waits for this leader. */
+  public void withholdHeartbeat(String workerId, CompletableFuture<?> answer) {
+    withheldWorkerIds.add(workerId);
+    answer.whenComplete((_, _) -> withheldWorkerIds.remove(workerId));
   }
 
   /** Returns a value that changes whenever the assignments of worker {@code nodeId} do. */

@@ -112,8 +112,8 @@ final class LeaderMonitor {
   }
 
   /**
-   * Packet loss and short bursts escape a few samples a second, so a long delay raises the rate.
-   * A busy leader causes such delays itself, and further samples would add to its load.
+   * Packet loss and short bursts escape a few samples a second, so a long delay raises the rate. A
+   * busy leader causes such delays itself, and further samples would add to its load.
    */
   void recordRoundTrips(MemberReport leader, int longestMillis) {
     if (longestMillis >= LeadershipPolicy.getMinDelayMillis(leader)

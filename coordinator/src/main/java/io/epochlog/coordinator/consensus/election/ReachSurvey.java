@@ -45,7 +45,10 @@ final class ReachSurvey {
     number = firstNumber;
   }
 
-  /** Returns whether a survey has just ended, with {@code members} as its result. The leader is first. */
+  /**
+   * Returns whether a survey has just ended, with {@code members} as its result. The leader is
+   * first.
+   */
   boolean advanceState(long nowNanos, List<MemberReport> members) {
     boolean needed =
         members.stream()
