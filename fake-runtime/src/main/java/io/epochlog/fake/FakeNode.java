@@ -75,6 +75,20 @@ public final class FakeNode implements NodeRuntime {
     maxTaskDelayNanos = delay.toNanos();
   }
 
+  /** Sets the CPU time that the loop of the first endpoint takes for each arriving message. */
+  public void setServerMessageTime(Duration cpuTime) {
+    getServerBacklog().setMessageNanos(cpuTime.toNanos());
+  }
+
+  /** Returns the CPU time that {@link #setServerMessageTime} has caused. */
+  public long getProcessNanos() {
+    return getServerBacklog().getUsedNanos();
+  }
+
+  private LoopBacklog getServerBacklog() {
+    return endpoints.get(0).getLoop().getBacklog();
+  }
+
   /** Makes this node's wall clock jump to {@code offset} from the true time. */
   public void setWallClockOffset(Duration offset) {
     wallClockOffsetMillis = offset.toMillis();

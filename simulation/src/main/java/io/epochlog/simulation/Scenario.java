@@ -28,6 +28,7 @@ enum Scenario {
   REWINDS(FaultModel.REWINDS, false),
   RUNS(FaultModel.RUNS, false),
   ROLLBACK(FaultModel.ROLLBACK, false),
+  OVERLOADED_LEADER(FaultModel.OVERLOADED_LEADER, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -37,6 +38,7 @@ enum Scenario {
     BLOB_NODE_FAULT(3_000_000_000L),
     WORKER_FAULT(4_000_000_000L),
     WORKER_SHORTAGE(4_500_000_000L),
+    OVERLOADED_LEADER(4_750_000_000L),
     SPARSE_JOB(5_000_000_000L),
     STALE_ANSWERS(6_000_000_000L),
     UPGRADE(7_000_000_000L),

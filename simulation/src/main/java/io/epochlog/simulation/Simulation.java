@@ -168,6 +168,12 @@ final class Simulation {
         world -> {
           switch (scenario) {
             case RAFT -> RaftSimulation.runSeed(world);
+            case OVERLOADED_LEADER ->
+                runScript(
+                    world,
+                    seed,
+                    seed % 4 == 0 ? LeaderOverload.LARGE_WORKER_COUNT : SCRIPT_WORKER_COUNT,
+                    new LeaderOverload());
             case ROLLBACK -> new RollbackSimulation(world).runPhases();
             case CONSUMER -> new ConsumerSimulation(world).runPhases();
             case CONSUMER_BARRIERS -> {
@@ -184,14 +190,17 @@ final class Simulation {
     return runWorld(
         seed,
         new World(Scenario.WORKER_FAULT.saltSeed(seed)),
-        world -> {
-          Simulation simulation = new Simulation(world, Scenario.WORKER_FAULT, seed);
-          while (simulation.cluster.workers.size() < SCRIPT_WORKER_COUNT) {
-            simulation.cluster.addWorker(world);
-          }
-          simulation.startHosts();
-          Objects.requireNonNull(simulation.workerFaults).runScript(simulation.recovery, script);
-        });
+        world -> runScript(world, seed, SCRIPT_WORKER_COUNT, script));
+  }
+
+  private static void runScript(
+      World world, long seed, int workerCount, WorkerFaults.Script script) {
+    Simulation simulation = new Simulation(world, Scenario.WORKER_FAULT, seed);
+    while (simulation.cluster.workers.size() < workerCount) {
+      simulation.cluster.addWorker(world);
+    }
+    simulation.startHosts();
+    Objects.requireNonNull(simulation.workerFaults).runScript(simulation.recovery, script);
   }
 
   static SeedResult runWorld(long seed, Consumer<World> script) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -51,6 +52,8 @@ final class SteadyLoad implements Observer {
   private final Set<String> unplannedWorkerIds = new TreeSet<>();
   private final Set<String> replannedWorkerIds = new TreeSet<>();
   private GetStatusResponse status = GetStatusResponse.getDefaultInstance();
+  private CompletableFuture<?> statusCall = CompletableFuture.completedFuture(null);
+  private boolean awaitsEachStatus;
   private long stepCount;
 
   SteadyLoad(World world, Administrator admin, boolean hasHotSplit) {
@@ -95,6 +98,11 @@ final class SteadyLoad implements Observer {
     }
   }
 
+  /** Keeps one status request open at a time, so that these alone saturate no slow leader. */
+  void awaitEachStatus() {
+    awaitsEachStatus = true;
+  }
+
   Period runFor(Duration duration) {
     return runUntil(() -> false, duration);
   }
@@ -117,7 +125,9 @@ final class SteadyLoad implements Observer {
         maxSaveDelayMillis = Math.max(maxSaveDelayMillis, unsavedStepCount * STEP_MILLIS);
         job.getSource().offerRows(split.getSplitIndex(), rowsPerStep);
       }
-      admin.fetchStatus().thenAccept(this::recordStatus);
+      if (!awaitsEachStatus || statusCall.isDone()) {
+        statusCall = admin.fetchStatus().thenAccept(this::recordStatus);
+      }
       world.getCluster().runFor(Duration.ofMillis(STEP_MILLIS));
     }
     List<Long> sorted =
@@ -148,7 +158,7 @@ final class SteadyLoad implements Observer {
         <= MAX_SINK_LAG_STEPS * job.getLog().getSplits().getSplitCount();
   }
 
-  private boolean hasWriters(String nodeId) {
+  boolean hasWriters(String nodeId) {
     return job.getLog().getWriters().getPlan().getGroupsList().stream()
         .anyMatch(group -> group.getWorker().getNodeId().equals(nodeId));
   }

@@ -52,6 +52,13 @@ class DegradationDeadlineTest {
         seed -> Simulation.runWorld(seed, RaftSimulation::runSuccessorWithSlowConfirmation));
   }
 
+  @Test
+  void keepsAnOverloadedSuccessor() {
+    assertNoViolation(
+        LongStream.range(0, 30),
+        seed -> Simulation.runWorld(seed, RaftSimulation::runOverloadedSuccessor));
+  }
+
   private static void assertNoViolation(LongStream seeds, LongFunction<SeedResult> runner) {
     assertThat(LongStream.of(seeds.toArray()).parallel().mapToObj(runner).toList())
         .filteredOn(result -> result.violation() != null)

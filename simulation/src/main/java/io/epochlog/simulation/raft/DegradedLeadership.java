@@ -147,6 +147,20 @@ final class DegradedLeadership {
     }
   }
 
+  /** One message from each node takes the successor up to 2.4 s. */
+  void checkOverloadedSuccessor() {
+    int maxElectionCount = group.getElectionCount() + 1;
+    RaftHost predecessor = group.getLeader();
+    predecessor.getProcess().node.close();
+    cluster.runUntil(() -> group.getElectionCount() == maxElectionCount, MAX_INTERRUPTION);
+    Duration messageTime = draws.drawMillis(200, 2400).dividedBy(clients.size());
+    group.getLeader().getProcess().node.setServerMessageTime(messageTime);
+    if (cluster.runUntil(
+        () -> group.getElectionCount() > maxElectionCount, Duration.ofSeconds(40))) {
+      group.world.recordViolation("LeadershipIsStable: each message takes " + messageTime);
+    }
+  }
+
   /** Returns the time since which the leader has committed an entry and answered every node. */
   private long getLastServiceNanos(Kind kind) {
     return clients.stream()

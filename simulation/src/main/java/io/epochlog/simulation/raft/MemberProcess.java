@@ -135,7 +135,7 @@ final class MemberProcess implements GroupJoiner.Member, CpuMeter {
 
   @Override
   public long getProcessNanos() {
-    return 0;
+    return node.getProcessNanos();
   }
 
   @Override

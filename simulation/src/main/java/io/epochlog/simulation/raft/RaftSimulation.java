@@ -45,6 +45,11 @@ public final class RaftSimulation {
     new RaftSimulation(world).startHealthyGroup().checkSuccessorWithSlowConfirmation();
   }
 
+  /** Requires that a new leader stays while its own load delays every request. */
+  public static void runOverloadedSuccessor(World world) {
+    new RaftSimulation(world).startHealthyGroup().checkOverloadedSuccessor();
+  }
+
   /** Requires that a bare majority commits again after one of its members has crashed. */
   public static void runCrashInBareMajority(World world) {
     RaftSimulation simulation = new RaftSimulation(world);
