@@ -119,6 +119,9 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   /** The coordinator that last answered as leader. */
   private volatile int leaderIndex = NONE;
 
+  /** The leader that the last refusal has named. */
+  private int hintedIndex = NONE;
+
   /** The client that searches for the leader in place of this one. */
   private @Nullable CoordinatorClient searcher;
 
@@ -351,8 +354,8 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
     if (searcher != null) {
       followSearcherLater();
     } else if (failedIndex == targetIndex) {
-      int hintIndex = findHint(failure);
-      targetIndex = hintIndex != NONE ? hintIndex : (failedIndex + 1) % coordinators.size();
+      hintedIndex = findHint(failure);
+      targetIndex = hintedIndex != NONE ? hintedIndex : (failedIndex + 1) % coordinators.size();
     }
   }
 
@@ -394,7 +397,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
       sentAttempt = true;
       long timeoutNanos =
           Math.max(
-              attemptIndex == leaderIndex ? minAttemptNanos : 0,
+              attemptIndex == leaderIndex || attemptIndex == hintedIndex ? minAttemptNanos : 0,
               deadlineNanos - loop.getNanoTime());
       endpoint
           .callUntilLost(

@@ -85,7 +85,7 @@ final class BlobNodeReporter {
     if (context.writerCount.get() > 0) {
       calling = true;
       loop.handleOutcome(
-          context.coordinator.call(request, CALL_TIMEOUT),
+          context.coordinator.poll(request, CALL_TIMEOUT),
           response -> handleResponse(response.getReportBlobNodes()),
           failure -> finishCall(OBSERVER_INTERVAL));
     }

@@ -129,7 +129,7 @@ public final class CoordinatorSession implements AutoCloseable {
 
   private void sendRequest(Request request, Consumer<Response> onResponse, Runnable retry) {
     segments.loop.handleOutcome(
-        context.coordinator.call(request, CALL_TIMEOUT),
+        context.coordinator.poll(request, CALL_TIMEOUT),
         onResponse,
         failure -> {
           RpcException cause = RpcException.convertFailure(failure);

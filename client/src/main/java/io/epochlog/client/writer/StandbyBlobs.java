@@ -221,7 +221,7 @@ final class StandbyBlobs {
                     .addAllConstraints(constraints))
             .build();
     loop.handleOutcome(
-        context.coordinator.call(request, ALLOCATION_TIMEOUT),
+        context.coordinator.poll(request, ALLOCATION_TIMEOUT),
         response -> {
           listener.handleClosedBlobs(response.getAllocateBlobs().getClosedBlobIdsList());
           addStandbys(response.getAllocateBlobs().getBlobsList(), suspicionVersion);
