@@ -6,16 +6,20 @@ import io.epochlog.simulation.model.World;
 import java.time.Duration;
 
 /**
- * The scenario for coordinators with too little CPU time. Each message costs so much that one
- * message from every node takes up to twice the worker timeout, and the leadership changes.
+ * The scenario for coordinators with too little CPU time. Each message costs so much that a
+ * <em>round</em>, one message from every node, takes up to twice the worker timeout, and the leadership changes.
  */
 final class LeaderOverload implements WorkerFaults.Script {
   /** From this many workers on, a leader uses the periods of a large cluster. */
   static final int LARGE_WORKER_COUNT = 32;
 
-  private static final Duration OVERLOAD_DURATION = Duration.ofSeconds(30);
+  /** A pass has up to four rounds, and a takeover's checkpoint needs about six passes. */
+  private static final int OVERLOAD_ROUND_COUNT = 30;
+
+  /** The worker timeout is 12 passes, and a new plan needs a few more. */
+  private static final int DETECTION_ROUND_COUNT = 80;
+
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(15);
-  private static final Duration DETECTION_TIMEOUT = Duration.ofMinutes(2);
   private static final long MAX_SETTLED_CHECKPOINT_MILLIS = 1_000;
 
   @Override
@@ -24,18 +28,19 @@ final class LeaderOverload implements WorkerFaults.Script {
     Draws draws = world.getDraws();
     OverloadCausesNoVerdict invariant = new OverloadCausesNoVerdict(world);
     world.addObserver(invariant);
-    Duration messageTime =
-        draws.drawMillis(200, 2400).dividedBy(cluster.workers.size() + cluster.blobNodes.size());
+    Duration roundTime = draws.drawMillis(200, 2400);
+    Duration overloadDuration = roundTime.multipliedBy(OVERLOAD_ROUND_COUNT);
+    Duration messageTime = roundTime.dividedBy(cluster.workers.size() + cluster.blobNodes.size());
     Runnable limitCpuTime = () -> setMessageTime(cluster, messageTime);
 
     load.awaitEachStatus();
     limitCpuTime.run();
     faults.scheduleStep(draws.drawMillis(1, 5000), cluster.consensus::startElection);
-    SteadyLoad.Period overloaded = load.runFor(OVERLOAD_DURATION);
+    SteadyLoad.Period overloaded = load.runFor(overloadDuration);
     require(
         world,
         "OverloadedLeaderCompletesCheckpoints",
-        overloaded.maxCheckpointMillis() < OVERLOAD_DURATION.toMillis(),
+        overloaded.maxCheckpointMillis() < overloadDuration.toMillis(),
         overloaded);
     setMessageTime(cluster, Duration.ZERO);
     load.runFor(SETTLING_DURATION);
@@ -51,7 +56,7 @@ final class LeaderOverload implements WorkerFaults.Script {
     WorkerHost worker = cluster.workers.getFirst();
     faults.freezeHost(worker);
     SteadyLoad.Period failed =
-        load.runUntil(() -> !load.hasWriters(worker.getName()), DETECTION_TIMEOUT);
+        load.runUntil(() -> !load.hasWriters(worker.getName()), roundTime.multipliedBy(DETECTION_ROUND_COUNT));
     require(world, "OverloadedLeaderDetectsFailures", !load.hasWriters(worker.getName()), failed);
     setMessageTime(cluster, Duration.ZERO);
   }
