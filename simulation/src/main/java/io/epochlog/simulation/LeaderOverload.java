@@ -1,5 +1,6 @@
 package io.epochlog.simulation;
 
+import io.epochlog.core.id.NodeId;
 import io.epochlog.simulation.invariant.OverloadCausesNoVerdict;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.World;
@@ -7,7 +8,8 @@ import java.time.Duration;
 
 /**
  * The scenario for coordinators with too little CPU time. Each message costs so much that a
- * <em>round</em>, one message from every node, takes up to twice the worker timeout, and the leadership changes.
+ * <em>round</em>, one message from every node, takes up to twice the worker timeout, and the leader
+ * fails.
  */
 final class LeaderOverload implements WorkerFaults.Script {
   /** From this many workers on, a leader uses the periods of a large cluster. */
@@ -20,6 +22,7 @@ final class LeaderOverload implements WorkerFaults.Script {
   private static final int DETECTION_ROUND_COUNT = 80;
 
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(15);
+  private static final int ROW_BYTES = 20;
   private static final long MAX_SETTLED_CHECKPOINT_MILLIS = 1_000;
 
   @Override
@@ -34,8 +37,10 @@ final class LeaderOverload implements WorkerFaults.Script {
     Runnable limitCpuTime = () -> setMessageTime(cluster, messageTime);
 
     load.awaitEachStatus();
+    world.getJobs().getFirst().getSource().setFixedPaddingBytes(ROW_BYTES);
     limitCpuTime.run();
-    faults.scheduleStep(draws.drawMillis(1, 5000), cluster.consensus::startElection);
+    faults.scheduleStep(
+        draws.drawMillis(1, 5000), () -> failLeader(cluster, faults, draws, limitCpuTime));
     SteadyLoad.Period overloaded = load.runFor(overloadDuration);
     require(
         world,
@@ -56,9 +61,29 @@ final class LeaderOverload implements WorkerFaults.Script {
     WorkerHost worker = cluster.workers.getFirst();
     faults.freezeHost(worker);
     SteadyLoad.Period failed =
-        load.runUntil(() -> !load.hasWriters(worker.getName()), roundTime.multipliedBy(DETECTION_ROUND_COUNT));
+        load.runUntil(
+            () -> !load.hasWriters(worker.getName()),
+            roundTime.multipliedBy(DETECTION_ROUND_COUNT));
     require(world, "OverloadedLeaderDetectsFailures", !load.hasWriters(worker.getName()), failed);
     setMessageTime(cluster, Duration.ZERO);
+  }
+
+  /** A leader without peers restarts. */
+  private static void failLeader(
+      SimulatedCluster cluster, LastingFaults faults, Draws draws, Runnable limitCpuTime) {
+    NodeId leaderId = cluster.consensus.findLeader().orElseThrow();
+    CoordinatorHost leader =
+        cluster.coordinators.stream()
+            .filter(host -> host.config.nodeId().equals(leaderId))
+            .findFirst()
+            .orElseThrow();
+    if (cluster.coordinators.size() > 1 && draws.drawChance(0.5)) {
+      faults.freezeHost(leader);
+    } else {
+      leader.getProcess().close();
+      leader.startIfStopped();
+      limitCpuTime.run();
+    }
   }
 
   private static void setMessageTime(SimulatedCluster cluster, Duration messageTime) {

@@ -21,7 +21,6 @@ import io.epochlog.coordinator.write.WriterController;
 import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.NodeId;
-import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
@@ -61,6 +60,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves requests for one term of leadership. */
 public final class Leader {
@@ -254,10 +254,22 @@ public final class Leader {
     return limited;
   }
 
+  /** The next tick needs both its interval and a complete pass over the input. */
+  private void scheduleTick() {
+    AtomicInteger remainingCount = new AtomicInteger(2);
+    Runnable countDown =
+        () -> {
+          if (remainingCount.decrementAndGet() == 0) {
+            runTick();
+          }
+        };
+    term.getLoop().schedule(term.getOptions().tickInterval(), countDown);
+    term.getLoop().executeAfterInput(countDown);
+  }
+
   private void runTick() {
     if (!term.isStopped()) {
-      EventLoop loop = term.getLoop();
-      loop.schedule(term.getOptions().tickInterval(), () -> loop.executeAfterInput(this::runTick));
+      scheduleTick();
       term.advanceClock();
       cluster.handleTick();
     }
