@@ -119,9 +119,6 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   /** The coordinator that last answered as leader. */
   private volatile int leaderIndex = NONE;
 
-  /** The leader that the last refusal has named. */
-  private int hintedIndex = NONE;
-
   /** The client that searches for the leader in place of this one. */
   private @Nullable CoordinatorClient searcher;
 
@@ -172,7 +169,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
 
   /**
    * Like {@link #call}, for a request that its sender would repeat after a timeout. An attempt on a
-   * live connection to the known leader outlasts {@code timeout}, so a late reply counts and the
+   * live connection outlasts {@code timeout}, so a late reply counts and the
    * leader's queue holds the request only once.
    */
   @Override
@@ -354,8 +351,8 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
     if (searcher != null) {
       followSearcherLater();
     } else if (failedIndex == targetIndex) {
-      hintedIndex = findHint(failure);
-      targetIndex = hintedIndex != NONE ? hintedIndex : (failedIndex + 1) % coordinators.size();
+      int hintIndex = findHint(failure);
+      targetIndex = hintIndex != NONE ? hintIndex : (failedIndex + 1) % coordinators.size();
     }
   }
 
@@ -396,8 +393,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
       guessedLeader = !sentAttempt && searcher == null;
       sentAttempt = true;
       long timeoutNanos =
-          Math.max(
-              attemptIndex == leaderIndex || attemptIndex == hintedIndex ? minAttemptNanos : 0,
+          Math.max(minAttemptNanos,
               deadlineNanos - loop.getNanoTime());
       endpoint
           .callUntilLost(

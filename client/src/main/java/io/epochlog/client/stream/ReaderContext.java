@@ -70,7 +70,7 @@ public record ReaderContext(
 
   /** Sends a request to the coordinator. The caller retries it. */
   public CompletableFuture<Response> sendRequest(Request.Builder request) {
-    return coordinator.call(request.build(), CALL_TIMEOUT);
+    return coordinator.poll(request.build(), CALL_TIMEOUT);
   }
 
   /**

@@ -111,7 +111,7 @@ final class SplitReporter {
   }
 
   private CompletableFuture<Response> sendReport(ReportSplitsRequest.Builder report) {
-    return coordinator.call(
+    return coordinator.poll(
         Request.newBuilder().setReportSplits(report.setLogId(logId)).build(), CALL_TIMEOUT);
   }
 
