@@ -41,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Coordinator
     implements ReplicatedStateMachine, RequestHandler, ExchangeServer.Host {
-  private static final Logger EVENT_LOGGER = LoggerFactory.getLogger(Term.class);
 
   /** Below the timeout of a probe in release 0.5.0. */
   private static final int MAX_PROBE_HOLD_MILLIS = 900;
@@ -51,6 +50,7 @@ public final class Coordinator
   private final RandomGenerator random;
   private final ReplicatedLog log;
   private final CoordinatorOptions options;
+  private final Logger eventLogger;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final Map<Long, CompletableFuture<Reply>> heldProbes = new LinkedHashMap<>();
   private volatile NodeCounts registeredNodeCounts = NodeCounts.getDefaultInstance();
@@ -66,6 +66,17 @@ public final class Coordinator
       RandomGenerator random,
       ReplicatedLog log,
       CoordinatorOptions options) {
+    this(self, loop, random, log, options, LoggerFactory.getLogger(Term.class));
+  }
+
+  Coordinator(
+      NodeId self,
+      EventLoop loop,
+      RandomGenerator random,
+      ReplicatedLog log,
+      CoordinatorOptions options,
+      Logger eventLogger) {
+    this.eventLogger = eventLogger;
     this.self = self;
     this.loop = loop;
     this.random = random;
@@ -117,7 +128,7 @@ public final class Coordinator
   @Override
   public void startLeading() {
     stopLeading();
-    Term term = new Term(loop, random, log, options, stateMachine, EVENT_LOGGER);
+    Term term = new Term(loop, random, log, options, stateMachine, eventLogger);
     log.describeMove().ifPresent(term::recordEvent);
     leader = new Leader(self, term);
     scheduler = new RequestScheduler(term);

@@ -89,10 +89,9 @@ final class WarmUpScheduler {
     Endpoint endpoint = runtime.createEndpoint("warm-up");
     endpoint.getLoop().execute(() -> Thread.currentThread().setPriority(Thread.MIN_PRIORITY));
     return CompletableFuture.supplyAsync(
-            () ->
-                new LeaderWarmUp(endpoint.getLoop(), runtime.createRandom(), workerCount, jobCount),
+            () -> new LeaderWarmUp(runtime, endpoint.getLoop(), workerCount, jobCount),
             endpoint.getLoop())
-        .thenCompose(LeaderWarmUp::runTerm)
+        .thenCompose(LeaderWarmUp::runTerms)
         .whenComplete((_, _) -> endpoint.close());
   }
 

@@ -1,12 +1,18 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.AssignmentAssembler;
+import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.NodeVersions;
+import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
+import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -14,69 +20,129 @@ import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SinkTaskId;
+import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.SplitState;
+import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** Sends the requests of a worker, its writers and its sink tasks to a {@link LeaderWarmUp}. */
 final class WarmUpWorker {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
   private final WorkerIdentity identity;
-  private final LeaderWarmUp leader;
-  private final Map<String, Writer> writersByLogId = new HashMap<>();
+  private final EventLoop loop;
+  private final CoordinatorCaller leader;
+  private final PollAssignmentsRequest.Builder heartbeat;
+  private final AssignmentAssembler assembler = new AssignmentAssembler();
+  private final Set<String> startedWriters = new HashSet<>();
+  private final Set<SinkTaskId> startedSinkTasks = new HashSet<>();
 
-  WarmUpWorker(String nodeId, LeaderWarmUp leader) {
+  WarmUpWorker(String nodeId, EventLoop loop, CoordinatorCaller leader) {
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).build();
+    this.loop = loop;
     this.leader = leader;
+    heartbeat =
+        PollAssignmentsRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
+            .setWorker(identity);
   }
 
-  /** Asks for the complete assignments, as after a failover, and then polls for each. */
-  void sendPolls() {
-    leader
-        .sendRequest(
-            Request.newBuilder()
-                .setPollAssignments(
-                    PollAssignmentsRequest.newBuilder()
-                        .setNodeVersion(NodeVersions.CURRENT)
-                        .setWorker(identity)))
-        .thenAccept(
-            response -> {
-              response.getPollAssignments().getWritersList().forEach(this::pollWriter);
-              response.getPollAssignments().getReadersList().forEach(this::pollLog);
-            });
+  /** Polls until the loop is closed, and starts each assignment. */
+  void pollAssignments() {
+    sendRequest(
+        Request.newBuilder()
+            .setPollAssignments(heartbeat.setReceived(assembler.describeReceived())),
+        response -> {
+          PollAssignmentsResponse page = response.getPollAssignments();
+          heartbeat.setVersion(page.getVersion()).clearVariableNames();
+          if (page.getNeedsVariableNames()) {
+            heartbeat.getVariableNamesBuilder().addNames(identity.getNodeId());
+          }
+          if (page.hasIndex()) {
+            startAssignments(assembler.addPage(page));
+          }
+          pollAssignments();
+        });
   }
 
-  private void pollWriter(WriterAssignment assignment) {
-    writersByLogId
-        .computeIfAbsent(assignment.getStartPhase().getLogId(), _ -> new Writer(assignment))
-        .sendPoll();
+  private void startAssignments(PollAssignmentsResponse assignments) {
+    for (WriterAssignment writer : assignments.getWritersList()) {
+      PhaseId phase = writer.getStartPhase();
+      if (startedWriters.add(phase.getLogId() + " " + phase.getGeneration())
+          && !writer.getAdopted()) {
+        new Writer(writer).start();
+      }
+    }
+    for (ReaderAssignment reader : assignments.getReadersList()) {
+      SinkTaskId sinkTask = SinkTaskMessages.createSinkTaskId(reader, identity);
+      if (startedSinkTasks.add(sinkTask)) {
+        pollLog(sinkTask, reader.getTruncation().getVnodes(), 0);
+      }
+    }
   }
 
-  private void pollLog(ReaderAssignment assignment) {
-    SinkTaskId sinkTask = SinkTaskMessages.createSinkTaskId(assignment, identity);
-    leader.sendRequest(
-        SinkTaskMessages.createReportRequest(
-            ReportSinkTaskRequest.newBuilder()
-                .setSinkTask(sinkTask)
-                .setState(SinkTaskState.SINK_TASK_RUNNING)
-                .setTruncation(assignment.getTruncation())));
-    leader.sendRequest(
-        Request.newBuilder().setPollLog(PollLogRequest.newBuilder().setSinkTask(sinkTask)));
+  /** Reports {@code epoch} as committed, and polls for the next. */
+  private void pollLog(SinkTaskId sinkTask, VnodeRangeMessage vnodes, long epoch) {
+    List<Long> positions = Collections.nCopies(vnodes.getEnd() - vnodes.getStart(), epoch);
+    ReportSinkTaskRequest.Builder report =
+        ReportSinkTaskRequest.newBuilder()
+            .setSinkTask(sinkTask)
+            .setState(SinkTaskState.SINK_TASK_RUNNING)
+            .setSentAtNanos(loop.getNanoTime())
+            .setProgress(SinkTaskProgress.getDefaultInstance());
+    report
+        .getTruncationBuilder()
+        .setVnodes(vnodes)
+        .addAllEpochs(positions)
+        .addAllNextSequences(positions)
+        .addAllStoredBytes(positions);
+    sendRequest(SinkTaskMessages.createReportRequest(report), _ -> {});
+    sendRequest(
+        Request.newBuilder()
+            .setPollLog(
+                PollLogRequest.newBuilder()
+                    .setSinkTask(sinkTask)
+                    .setAfterEpoch(epoch)
+                    .setShared(true)),
+        response ->
+            pollLog(sinkTask, vnodes, Math.max(epoch, response.getPollLog().getThroughEpoch())));
   }
 
   private void sendReport(ReportPhaseRequest.Builder report) {
-    leader.sendRequest(Request.newBuilder().setReportPhase(report.setWorker(identity)));
+    sendRequest(Request.newBuilder().setReportPhase(report.setWorker(identity)), _ -> {});
+  }
+
+  /** Repeats {@code request} until it is answered or its sender is fenced. */
+  private void sendRequest(Request.Builder request, Consumer<Response> onResponse) {
+    leader
+        .poll(request.build(), LeaderWarmUp.CALL_TIMEOUT)
+        .whenComplete(
+            (response, failure) -> {
+              if (failure == null) {
+                onResponse.accept(response);
+              } else if (RpcException.convertFailure(failure).getCode() != ErrorCode.FENCED) {
+                loop.schedule(RETRY_DELAY, () -> sendRequest(request, onResponse));
+              }
+            });
   }
 
   /** Keeps its first assignment, because that of an adopted writer has no splits. */
   private final class Writer {
     private final WriterAssignment assignment;
+    private final WriterId writerId;
     private ReportPhaseRequest.Builder lastReport = ReportPhaseRequest.newBuilder();
     private long pollNumber;
     private long blobId;
@@ -85,38 +151,49 @@ final class WarmUpWorker {
 
     Writer(WriterAssignment assignment) {
       this.assignment = assignment;
+      writerId =
+          WriterId.newBuilder()
+              .setLogId(assignment.getStartPhase().getLogId())
+              .setGeneration(assignment.getStartPhase().getGeneration())
+              .setWorker(identity)
+              .build();
     }
 
-    void sendPoll() {
-      PhaseId phase = assignment.getStartPhase();
-      WriterId.Builder writer =
-          WriterId.newBuilder()
-              .setLogId(phase.getLogId())
-              .setGeneration(phase.getGeneration())
-              .setWorker(identity);
-      if (blobId == 0) {
-        AllocateBlobsRequest.Builder allocation =
-            AllocateBlobsRequest.newBuilder()
-                .setWriter(writer)
-                .addAllConstraints(Collections.nCopies(3, BlobConstraint.getDefaultInstance()));
-        leader
-            .sendRequest(Request.newBuilder().setAllocateBlobs(allocation))
-            .thenAccept(response -> blobId = response.getAllocateBlobs().getBlobs(0).getBlobId());
-        sendReport(
-            ReportPhaseRequest.newBuilder()
-                .setPhase(phase)
-                .addAllActors(assignment.getActorsList()));
-        return;
-      }
+    void start() {
+      AllocateBlobsRequest.Builder allocation =
+          AllocateBlobsRequest.newBuilder()
+              .setWriter(writerId)
+              .addAllConstraints(Collections.nCopies(3, BlobConstraint.getDefaultInstance()));
+      sendRequest(
+          Request.newBuilder().setAllocateBlobs(allocation),
+          response -> {
+            if (response.getAllocateBlobs().getBlobsCount() == 0) {
+              loop.schedule(RETRY_DELAY, this::start);
+              return;
+            }
+            blobId = response.getAllocateBlobs().getBlobs(0).getBlobId();
+            sendReport(
+                ReportPhaseRequest.newBuilder()
+                    .setPhase(assignment.getStartPhase())
+                    .addAllActors(assignment.getActorsList()));
+            sendPoll(0);
+          });
+    }
+
+    private void sendPoll(long heldCreditBytes) {
       PollWriterRequest.Builder poll =
           PollWriterRequest.newBuilder()
-              .setWriter(writer)
+              .setWriter(writerId)
               .setPollNumber(++pollNumber)
               .setBarrierEpoch(barrierEpoch)
+              .setHeldCreditBytes(heldCreditBytes)
               .setUnfinishedSplitCount(1);
-      leader
-          .sendRequest(Request.newBuilder().setPollWriter(poll))
-          .thenAccept(response -> reportSegment(response.getPollWriter()));
+      sendRequest(
+          Request.newBuilder().setPollWriter(poll),
+          response -> {
+            reportSegment(response.getPollWriter());
+            sendPoll(response.getPollWriter().getCreditLimitBytes());
+          });
     }
 
     /** Reports one row of one byte in each vnode. */
@@ -153,7 +230,9 @@ final class WarmUpWorker {
                       .setEpoch(epoch))
               .addAllActors(assignment.getActorsList())
               .setSegment(segment);
-      sendReport(lastReport);
+      ReportPhaseRequest.Builder report = lastReport;
+      loop.schedule(
+          Duration.of(response.getBarrierDelayUs(), ChronoUnit.MICROS), () -> sendReport(report));
     }
   }
 }

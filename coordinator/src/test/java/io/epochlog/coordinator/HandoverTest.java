@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -16,7 +18,6 @@ import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -101,21 +102,24 @@ class HandoverTest {
   @Test
   void warmUpCommitsRowsOfEveryWorker() {
     CompletableFuture<ClusterState> state =
-        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1), 4, 1).runTerm();
+        new LeaderWarmUp(new FakeCluster(1).createNode("a"), scripted.getLoop(), 4, 1).runTerms();
 
-    scripted.runFor(Duration.ofSeconds(2));
+    scripted.runFor(Duration.ofSeconds(4));
 
     LogState log = Iterables.getOnlyElement(state.resultNow().getLogs());
     assertThat(log.getWriters().getPlan().getGroupsCount()).isEqualTo(4);
-    assertThat(log.getSaved().getSequence(0)).isGreaterThan(5);
+    assertThat(log.getWriters().getGeneration().value()).isOne();
+    assertThat(log.getSaved().getSequence(0)).isGreaterThanOrEqualTo(20);
+    assertThat(log.getBacklogRows()).isLessThan(log.getSaved().getTotalRows() / 2);
+    assertThat(state.resultNow().getFeatureLevel()).isEqualTo(FeatureLevel.LATEST);
   }
 
   @Test
   void warmUpWithManyJobsCommitsAfterEachAdoption() {
     CompletableFuture<ClusterState> state =
-        new LeaderWarmUp(scripted.getLoop(), new SplittableRandom(1), 3, 64).runTerm();
+        new LeaderWarmUp(new FakeCluster(1).createNode("a"), scripted.getLoop(), 3, 64).runTerms();
 
-    scripted.runFor(Duration.ofSeconds(2));
+    scripted.runFor(Duration.ofSeconds(4));
 
     assertThat(state.resultNow().getLogs())
         .hasSize(64)

@@ -169,8 +169,8 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
 
   /**
    * Like {@link #call}, for a request that its sender would repeat after a timeout. An attempt on a
-   * live connection outlasts {@code timeout}, so a late reply counts and the
-   * leader's queue holds the request only once.
+   * live connection outlasts {@code timeout}, so a late reply counts and the leader's queue holds
+   * the request only once.
    */
   @Override
   public CompletableFuture<Response> poll(Request request, Duration timeout) {
@@ -392,9 +392,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
       attemptIndex = targetIndex;
       guessedLeader = !sentAttempt && searcher == null;
       sentAttempt = true;
-      long timeoutNanos =
-          Math.max(minAttemptNanos,
-              deadlineNanos - loop.getNanoTime());
+      long timeoutNanos = Math.max(minAttemptNanos, deadlineNanos - loop.getNanoTime());
       endpoint
           .callUntilLost(
               coordinators.get(attemptIndex).rpcAddress(),

@@ -5,18 +5,16 @@ import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.epochlog.coordinator.consensus.LocalNetwork;
 import io.epochlog.coordinator.consensus.RaftOptions;
 import io.epochlog.coordinator.consensus.ReplicatedStateMachine;
 import io.epochlog.core.id.NodeId;
-import io.epochlog.core.runtime.EventLoop;
-import io.epochlog.core.runtime.TaskExecutor;
-import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.NodeRuntime;
 import io.epochlog.rpc.Reply;
-import io.epochlog.rpc.RequestHandler;
+import io.epochlog.rpc.proto.PollAssignmentsRequest;
+import io.epochlog.rpc.proto.ProbeLeaderRequest;
 import io.epochlog.rpc.proto.Request;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.epochlog.rpc.proto.Response;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -24,12 +22,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +39,9 @@ public final class RaftWarmUp {
       Maps.toMap(List.of(new NodeId("warm-up-0"), new NodeId("warm-up-1")), NodeId::value);
   private static final int COMMAND_COUNT = 30;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private static final CompletableFuture<Reply> NODE_REPLY =
+      CompletableFuture.completedFuture(new Reply(Response.getDefaultInstance()));
 
   private RaftWarmUp() {}
 
@@ -71,8 +69,8 @@ public final class RaftWarmUp {
                 network,
                 RaftOptions.DEFAULTS);
         closer.register(log::close);
-        network.listen(id.value(), log);
-        log.start(new Committer(log, result));
+        network.listen(id.value(), log.routeRequests((_, _) -> NODE_REPLY));
+        log.start(new Committer(log, () -> sendNodeRequests(network, id), result));
         logs.add(log);
       }
       // This runs first, so that neither member reports the loss of the other.
@@ -84,13 +82,25 @@ public final class RaftWarmUp {
     }
   }
 
-  private record Committer(RatisLog log, CompletableFuture<Boolean> result)
+  /** Runs the code with which a member observes the nodes' requests. */
+  private static void sendNodeRequests(LocalNetwork network, NodeId member) {
+    for (Request.Builder request :
+        List.of(
+            Request.newBuilder().setPollAssignments(PollAssignmentsRequest.getDefaultInstance()),
+            Request.newBuilder()
+                .setProbeLeader(
+                    ProbeLeaderRequest.newBuilder().setWorkerId("").setPreviousAnswered(true)))) {
+      network.call(member.value(), request.build(), TIMEOUT);
+    }
+  }
+
+  private record Committer(RatisLog log, Runnable afterCommit, CompletableFuture<Boolean> result)
       implements ReplicatedStateMachine {
     @Override
     public void startLeading() {
       CompletableFuture<?> step = log.confirmLeadership();
       for (int count = 0; count < COMMAND_COUNT; count++) {
-        step = step.thenCompose(_ -> log.appendCommand(new byte[1]));
+        step = step.thenCompose(_ -> log.appendCommand(new byte[1])).thenRun(afterCommit);
       }
       step.thenRun(() -> result.complete(true));
     }
@@ -110,69 +120,5 @@ public final class RaftWarmUp {
 
     @Override
     public void stopLeading() {}
-  }
-
-  /** Every endpoint of both members. It passes each call to its handler, on one loop. */
-  private record LocalNetwork(
-      NodeRuntime runtime, EventLoop loop, Map<String, RequestHandler> handlers)
-      implements NodeRuntime, Endpoint {
-    @Override
-    public CompletableFuture<Reply> call(
-        String address, Request request, ByteBuf payload, Duration timeout) {
-      return CompletableFuture.supplyAsync(
-              () -> Objects.requireNonNull(handlers.get(address)), loop)
-          .thenCompose(handler -> handler.handleRequest(request, payload));
-    }
-
-    @Override
-    public void listen(String address, RequestHandler handler) {
-      handlers.put(address, handler);
-    }
-
-    @Override
-    public EventLoop getLoop() {
-      return loop;
-    }
-
-    @Override
-    public ByteBufAllocator getAllocator() {
-      return createAllocator();
-    }
-
-    @Override
-    public void connect(String address) {}
-
-    @Override
-    public long getSilenceNanos(String address) {
-      return 0;
-    }
-
-    @Override
-    public Endpoint createEndpoint(String name) {
-      return this;
-    }
-
-    @Override
-    public TaskExecutor createExecutor(String name, int threadCount) {
-      return runtime.createExecutor(name, threadCount);
-    }
-
-    @Override
-    public RandomGenerator createRandom() {
-      return runtime.createRandom();
-    }
-
-    @Override
-    public ByteBufAllocator createAllocator() {
-      return runtime.createAllocator();
-    }
-
-    @Override
-    public int getProcessorCount() {
-      return runtime.getProcessorCount();
-    }
-
-    @Override
-    public void close() {}
   }
 }
