@@ -22,7 +22,7 @@ public interface ReplicatedLog {
   /** Returns the leader, as far as this node knows. */
   Optional<NodeId> findLeader();
 
-  /** Returns whether {@link #findLeader} names a leader that keeps up with its requests. */
+  /** Returns whether {@link #findLeader} names another member that keeps up with its requests. */
   default boolean hasResponsiveLeader() {
     return findLeader().isPresent();
   }

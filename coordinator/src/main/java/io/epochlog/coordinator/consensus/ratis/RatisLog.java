@@ -213,6 +213,7 @@ public final class RatisLog implements ReplicatedLog, RequestHandler, AutoClosea
   @Override
   public boolean hasResponsiveLeader() {
     return findLeader()
+        .filter(leader -> !leader.equals(membership.self()))
         .flatMap(monitor::findReport)
         .filter(report -> !report.getLoopDelayed())
         .isPresent();
