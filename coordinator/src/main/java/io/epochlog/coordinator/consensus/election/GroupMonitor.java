@@ -572,7 +572,7 @@ public final class GroupMonitor {
                 }
                 if (failure == null) {
                   recordReport(peer, response.getBootId(), response.getReport());
-                  if (measuring && extraCount > 0 && !stopped) {
+                  if (measuring && extraCount > 0 && !stopped && !ownReport.getLoopDelayed()) {
                     sendReport(peer, isConnected(session), extraCount - 1);
                   }
                 } else if (RpcException.convertFailure(failure).getCode()

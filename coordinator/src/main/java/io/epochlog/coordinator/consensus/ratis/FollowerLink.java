@@ -2,6 +2,7 @@ package io.epochlog.coordinator.consensus.ratis;
 
 import io.epochlog.rpc.proto.RaftResponse;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * changes the indexes, because it reads and writes them without a lock.
  */
 final class FollowerLink {
+  private static final int PROMPT_RETRY_COUNT = 2;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(400);
+
+  private int failureCount;
   private @Nullable LogAppender appender;
   private @Nullable Long matchedBootId;
   private long announcedBootId;
@@ -34,6 +39,8 @@ final class FollowerLink {
    */
   synchronized boolean announceBoot(long bootId) {
     announcedBootId = bootId;
+    failureCount = 0;
+    notifyAll();
     return matchedBootId == null
         || matchedBootId == bootId
         || appender == null
@@ -58,6 +65,23 @@ final class FollowerLink {
     }
     matchedBootId = bootId;
     caughtUp = response.getCaughtUp();
+    failureCount = 0;
+  }
+
+  /**
+   * Delays the next attempt after repeated failures, because each costs a new connection. A
+   * follower that starts ends the delay. Must be called on the appender's thread.
+   */
+  @SuppressWarnings("WaitNotInLoop") // A spurious wake-up only causes an earlier attempt.
+  synchronized void delayRetry() throws InterruptedIOException {
+    if (++failureCount > PROMPT_RETRY_COUNT) {
+      try {
+        wait(RETRY_DELAY.toMillis());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("the appender is stopping");
+      }
+    }
   }
 
   /** Discards the match index. Must be called on the appender's thread. */

@@ -179,6 +179,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
       throw interruption;
     } catch (IOException failure) {
       link.resetMatchIndex();
+      link.delayRetry();
       throw failure;
     }
   }

@@ -156,6 +156,7 @@ class RatisLogTest extends RaftClusterTestBase {
     assertFailure(follower.appendValue("rejected"), ErrorCode.NOT_LEADER);
     assertFailure(follower.callLog(RatisLog::confirmLeadership), ErrorCode.NOT_LEADER);
     assertThat(follower.log().findLeader()).contains(new NodeId("c" + leader));
+    assertThat(cluster.getMember(leader).log().hasResponsiveLeader()).isFalse();
   }
 
   @Test
