@@ -106,23 +106,7 @@ final class ClusterMetrics {
   private void addJob(JobStatus job) {
     Labels labels = Labels.of("job_name", job.getName());
     addState("job_state", labels, JOB_STATES, job.getState());
-    metrics.addCounter(
-        "job_saved_rows", "Rows in completed checkpoints.", labels, job.getSavedRows());
-    metrics.addCounter(
-        "job_saved_bytes",
-        "Stored bytes of one replica in completed checkpoints.",
-        labels,
-        job.getSavedBytes());
-    metrics.addCounter(
-        "job_rejected_reports",
-        "Stale or misdirected reports that this leader has rejected.",
-        labels,
-        job.getRejectedReports());
-    metrics.addCounter(
-        "job_dead_letters",
-        "Input records that have become dead letters, as reported to this leader.",
-        labels,
-        job.getDeadLetters().getCount());
+    addJobCounters(labels, job);
     metrics.addGauge(
         "job_generation",
         "Increases with each recovery and rescale.",
@@ -185,6 +169,26 @@ final class ClusterMetrics {
     addDiskUsage(labels, job);
     SplitMetrics.addSplits(metrics, labels, job.getSplitsList());
     job.getSinksList().forEach(sink -> addSink(labels.add("sink", sink.getName()), sink));
+  }
+
+  private void addJobCounters(Labels labels, JobStatus job) {
+    metrics.addCounter(
+        "job_saved_rows", "Rows in completed checkpoints.", labels, job.getSavedRows());
+    metrics.addCounter(
+        "job_saved_bytes",
+        "Stored bytes of one replica in completed checkpoints.",
+        labels,
+        job.getSavedBytes());
+    metrics.addCounter(
+        "job_rejected_reports",
+        "Stale or misdirected reports that this leader has rejected.",
+        labels,
+        job.getRejectedReports());
+    metrics.addCounter(
+        "job_dead_letters",
+        "Input records that have become dead letters, as reported to this leader.",
+        labels,
+        job.getDeadLetters().getCount());
   }
 
   private void addDiskUsage(Labels labels, JobStatus job) {
