@@ -69,9 +69,6 @@ public final class NodeHealth {
     private String probeEvidence = "";
     private long lastProbationNanos;
     private long returnNanos;
-
-    /** Whether a shortage has ended the probation of a repeated failure. */
-    private boolean hasReturnedEarly;
   }
 
   private final LongSupplier clock;
@@ -239,24 +236,15 @@ public final class NodeHealth {
     }
   }
 
-  /**
-   * Gives work to the excluded workers that can do any, because the others cannot keep up. One that
-   * has failed repeatedly may roll back every log again, so it returns only if {@code
-   * isFallingBehind}, and only once.
-   */
-  void recordCapacityShortage(boolean isFallingBehind) {
+  /** Gives work to the excluded workers that can do any, because the others cannot keep up. */
+  void recordCapacityShortage() {
     shortageEndNanos = getNanoTime() + DEGRADED_NANOS;
     for (String nodeId : upWorkerIds) {
       Entry entry = entries.get(nodeId);
       if (entry == null || !entry.excluded) {
         continue;
       }
-      boolean hasRepeatedFailure = hasRepeatedFailure(nodeId);
-      if (hasRepeatedFailure && (!isFallingBehind || entry.hasReturnedEarly)) {
-        continue;
-      }
       if (isPassingProbes(nodeId)) {
-        entry.hasReturnedEarly |= hasRepeatedFailure;
         readmitNode(nodeId, "it passes probes, and the other workers cannot keep up");
       } else if (entry.weightPercent > 0) {
         entry.evidence += "; the other workers cannot keep up without it";
@@ -273,14 +261,6 @@ public final class NodeHealth {
   /** Returns the excluded workers that pass their probes, and so can serve for a comparison. */
   List<String> listPassingWorkerIds() {
     return upWorkerIds.stream().filter(this::isPassingProbes).toList();
-  }
-
-  /** Returns whether an excluded worker has failed again, and another one can take its work. */
-  private boolean hasRepeatedFailure(String nodeId) {
-    Entry entry = getEntry(nodeId);
-    return entry.weightPercent == 0
-        && entry.lastProbationNanos > Probation.FIRST_DURATION_NANOS
-        && hasAlternativeTo(nodeId);
   }
 
   private boolean isPassingProbes(String nodeId) {
@@ -321,8 +301,7 @@ public final class NodeHealth {
       readmitNode(nodeId, "it has passed its probes");
     } else if (outcome == ProbeOutcome.PASSED
         && upWorkerIds.contains(nodeId)
-        && countExcludedWorkers() > getMaxExcludedCount()
-        && !hasRepeatedFailure(nodeId)) {
+        && countExcludedWorkers() > getMaxExcludedCount()) {
       readmitNode(nodeId, "it has passed a probe, and too many workers are excluded");
     }
   }
@@ -525,7 +504,6 @@ public final class NodeHealth {
   private void readmitNode(String nodeId, String reason) {
     Entry entry = new Entry();
     entry.lastProbationNanos = getEntry(nodeId).lastProbationNanos;
-    entry.hasReturnedEarly = getEntry(nodeId).hasReturnedEarly;
     entry.returnNanos = getNanoTime();
     entries.put(nodeId, entry);
     recordChange(nodeId + " is healthy: " + reason);

@@ -199,9 +199,8 @@ public final class WriterMonitor {
   private void judgeCheckpoint(List<WriterSample> reported) {
     slowData.removeIf(data -> health.getNanoTime() - data.lastSeenNanos() > SLOW_DATA_EXPIRY_NANOS);
     double seconds = (double) epochNanos / 1e9;
-    IngestCapacity.State state = capacity.addCheckpoint(reported, seconds);
-    if (state != IngestCapacity.State.SUFFICIENT) {
-      health.recordCapacityShortage(state == IngestCapacity.State.FALLING_BEHIND);
+    if (capacity.addCheckpoint(reported, seconds)) {
+      health.recordCapacityShortage();
     }
     scores
         .addCheckpoint(

@@ -137,7 +137,7 @@ class NodeHealthTest {
   }
 
   @Test
-  void keepsTheProbationOfARepeatedFailureWhileTooManyWorkersAreExcluded() {
+  void endsTheProbationOfARepeatedFailureWhileTooManyWorkersAreExcluded() {
     health.recordSlowWorker("worker-1", 0.5, "slow");
     List<Long> seconds = new ArrayList<>();
     for (int failure = 0; failure < 2; failure++) {
@@ -145,7 +145,7 @@ class NodeHealthTest {
       seconds.add(fixture.measureProbationSeconds(SUSPECT));
     }
 
-    assertThat(seconds).containsExactly(0L, 90L);
+    assertThat(seconds).containsExactly(0L, 0L);
   }
 
   @Test

@@ -311,23 +311,23 @@ class WriterMonitorTest {
   }
 
   @Test
-  void keepsTheProbationOfARepeatedFailureWhileALogCatchesUp() {
+  void keepsTheProbationOfARepeatedFailureDuringAShortCatchUp() {
     failSuspectTwice();
-    runSaturatedCheckpoints(80, 5);
+    runSaturatedCheckpoints(25, 5);
 
     assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
   }
 
   @ParameterizedTest
   @ValueSource(doubles = {0.5, 1.05})
-  void endsTheProbationOfARepeatedFailureOnlyOnceForALogThatLosesRate(double relativeRate) {
+  void endsTheProbationOfARepeatedFailureEachTimeForALogThatLosesRate(double relativeRate) {
     failSuspectTwice();
     runSaturatedCheckpoints(35, relativeRate);
     assertThat(fixture.health.isHealthy(SUSPECT)).isTrue();
 
     fixture.health.recordFailedWorker(SUSPECT, "late");
-    runSaturatedCheckpoints(80, relativeRate);
-    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+    runSaturatedCheckpoints(35, relativeRate);
+    assertThat(fixture.health.isHealthy(SUSPECT)).isTrue();
   }
 
   @Test
