@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
-import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.UpdateJobRequest;
@@ -31,7 +30,7 @@ class WriterPollTest {
 
   @Test
   void answersPollWithLowCreditAtTheShortTimeout() {
-    CompletableFuture<PollWriterResponse> poll = startPoll(1 << 20);
+    CompletableFuture<PollWriterResponse> poll = startPoll(256 << 10);
 
     coordinator.runFor(Duration.ofMillis(200));
     assertThat(poll).isCompleted();
@@ -76,22 +75,6 @@ class WriterPollTest {
     coordinator.runFor(Duration.ofMillis(200));
     assertThat(poll)
         .isCompletedWithValueMatching(reply -> reply.getUnusableNodeIdsList().contains("blob-1"));
-  }
-
-  @Test
-  void answersReportAfterTheCheckpoint() {
-    coordinator =
-        new ScriptedCoordinator(job -> job, sink -> sink, new PollTimeouts(Duration.ofSeconds(1)));
-    ReportPhaseRequest.Builder first = coordinator.awaitBarrier("worker-0");
-    ReportPhaseRequest.Builder last = coordinator.awaitBarrier("worker-1");
-
-    CompletableFuture<Response> reply =
-        coordinator.sendRequest(Request.newBuilder().setReportPhase(first));
-    assertThat(reply).isNotDone();
-    coordinator.sendRequest(Request.newBuilder().setReportPhase(last));
-    coordinator.runFor(Duration.ofMillis(5));
-    assertThat(reply).isCompleted();
-    assertThat(coordinator.getJob().getCommittedEpoch()).isEqualTo(1);
   }
 
   private CompletableFuture<PollWriterResponse> startPoll(long backlogCapBytes) {

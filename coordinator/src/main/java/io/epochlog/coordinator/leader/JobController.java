@@ -28,7 +28,6 @@ import io.epochlog.coordinator.write.external.ExternalController;
 import io.epochlog.rpc.AssignmentPager;
 import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.proto.ErrorCode;
-import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.SinkTaskId;
@@ -186,10 +185,7 @@ final class JobController implements DiskController.Job {
       return completedFuture(
           ReportPhaseResponse.newBuilder().setRejectionReason(reason.name()).build());
     }
-    return result instanceof ReportResult.Accepted
-            && report.getPhase().getKind() == PhaseKind.CHECKPOINT
-        ? writers.answerAcceptedSegment()
-        : completedFuture(ReportPhaseResponse.getDefaultInstance());
+    return completedFuture(ReportPhaseResponse.getDefaultInstance());
   }
 
   @Override

@@ -41,11 +41,6 @@ public record PollTimeouts(Duration periodPerCaller) {
     return scalePeriod(writerCount, SHORT_TIMEOUT, MAX_PERIOD);
   }
 
-  /** Returns whether so many writers report that the replies would delay a checkpoint. */
-  public boolean shouldHoldReportReplies(int writerCount) {
-    return isLargeGroup(writerCount);
-  }
-
   /** Returns how long a sink task's poll for the next epoch is held. */
   public Duration getLogTimeout(int sinkTaskCount) {
     return scalePeriod(sinkTaskCount, SINK_TASK_TIMEOUT, MAX_PERIOD);

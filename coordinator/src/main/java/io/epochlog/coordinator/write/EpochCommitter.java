@@ -208,10 +208,8 @@ final class EpochCommitter {
       contribution.group().recordCommit(contribution.segments().getLast());
     }
     completions.recordCompletion(barrierEpoch);
-    timer.recordCommit(term.shouldBatchCheckpoints());
-    if (term.shouldBatchCheckpoints()) {
-      schedule.alignNextBarrier();
-    }
+    timer.recordCommit(term.getActorCounts().writingJobCount());
+    schedule.alignNextBarrier();
     schedule.recordCheckpoint();
   }
 

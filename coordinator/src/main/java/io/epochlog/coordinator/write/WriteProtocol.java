@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.write;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.epochlog.coordinator.phase.RejectionReason;
 import io.epochlog.coordinator.phase.ReportResult;
 import io.epochlog.rpc.proto.CheckpointRecord;
@@ -9,7 +7,6 @@ import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -63,18 +60,8 @@ public interface WriteProtocol {
     return new ReportResult.Rejected(RejectionReason.NO_OPEN_PHASE);
   }
 
-  /** Answers a report that {@link #recordReport} has just accepted for the open checkpoint. */
-  default CompletableFuture<ReportPhaseResponse> answerAcceptedSegment() {
-    return completedFuture(ReportPhaseResponse.getDefaultInstance());
-  }
-
   /** Returns whether a checkpoint is between the last tick before its barrier and its commit. */
   default boolean isCheckpointOpen() {
-    return false;
-  }
-
-  /** Returns whether the writers are about to end a segment, or have just ended one. */
-  default boolean isSegmentEnding() {
     return false;
   }
 

@@ -9,9 +9,7 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
-import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.PhaseReports;
-import io.epochlog.coordinator.term.PollTimeouts;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.rpc.RpcException;
@@ -21,7 +19,6 @@ import io.epochlog.rpc.proto.PhaseKind;
 import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
-import io.epochlog.rpc.proto.ReportPhaseResponse;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -63,7 +60,6 @@ public final class WriterController implements WriteProtocol {
   private final EpochCommitter committer;
   private final WriterPolls polls;
   private final WriterFailureDetector failureDetector;
-  private final LongPolls reportReplies;
   private long rollbackCount;
   private boolean isCommandPending;
   private boolean stopped;
@@ -99,7 +95,6 @@ public final class WriterController implements WriteProtocol {
                     .pollTimeouts()
                     .getWriterTimeout(term.getActorCounts().writerCount()),
             new PollDriver());
-    reportReplies = new LongPolls(term.getLoop(), PollTimeouts.SHORT_TIMEOUT);
     failureDetector = new WriterFailureDetector(term, log, groups, workers, blobs);
     if (term.getState().getFeatureLevel().canRunJobs() && placement.coversSplitsAndColumns()) {
       log.getHistory().findLastRecord().ifPresent(last -> groups.adoptGroups(last.getGeneration()));
@@ -121,7 +116,6 @@ public final class WriterController implements WriteProtocol {
       return;
     }
     polls.releaseDuePolls();
-    reportReplies.releaseExpired();
     if (isCommandPending) {
       return;
     }
@@ -156,7 +150,6 @@ public final class WriterController implements WriteProtocol {
     groups.fenceGroups(groups.listGroups());
     committer.cancelTimer();
     polls.failAll();
-    reportReplies.failAll();
   }
 
   @Override
@@ -239,25 +232,10 @@ public final class WriterController implements WriteProtocol {
     }
   }
 
-  /** In a large cluster, the reply waits until the open checkpoint has ended. */
-  @Override
-  public CompletableFuture<ReportPhaseResponse> answerAcceptedSegment() {
-    return reportReplies.answerPoll(
-        !term.getOptions().pollTimeouts().shouldHoldReportReplies(polls.getCreditHolders().size()),
-        ReportPhaseResponse::getDefaultInstance);
-  }
-
   @Override
   public boolean isCheckpointOpen() {
     return committer.isBarrierOpen()
         && getNanosUntilBarrier() < term.getOptions().tickInterval().toNanos();
-  }
-
-  @Override
-  public boolean isSegmentEnding() {
-    long elapsedNanos = term.getLoop().getNanoTime() - committer.getSegmentEndNanos();
-    long tickNanos = term.getOptions().tickInterval().toNanos();
-    return committer.isBarrierOpen() && elapsedNanos > -tickNanos / 4 && elapsedNanos < tickNanos;
   }
 
   @Override
@@ -350,7 +328,6 @@ public final class WriterController implements WriteProtocol {
     if (!groups.hasLiveGroup()) {
       polls.setCreditHolders(List.of());
     }
-    reportReplies.releaseAll();
     polls.releaseUpdated();
   }
 
@@ -451,7 +428,6 @@ public final class WriterController implements WriteProtocol {
     }
     placement.recordEpoch(epoch);
     onCheckpoint.run();
-    reportReplies.releaseAll();
     if (log.hasInputEnded()) {
       recordEvent("the input ended in epoch " + log.getCommittedEpoch());
       endAllGroups();

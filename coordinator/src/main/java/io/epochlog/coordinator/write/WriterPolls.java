@@ -46,7 +46,7 @@ public final class WriterPolls {
   /** More than a writer stores during the longest poll. */
   private static final long LONG_POLL_CREDIT_BYTES = 256L << 20;
 
-  /** Among many jobs, credit is ample if it lasts this long at the whole job's recent rate. */
+  /** Credit is ample if it lasts this long at the whole job's recent rate. */
   private static final long AMPLE_CREDIT_MILLIS = 4_000;
 
   private static final long MIN_AMPLE_CREDIT_BYTES = 256 << 10;
@@ -177,15 +177,13 @@ public final class WriterPolls {
         && conditions.hasAvailableBytes()) {
       return false;
     }
-    boolean hasManyJobs = term.shouldBatchCheckpoints();
     return session.hasReceived(conditions)
         && (session.getLastPoll().getBackpressured()
-            ? hasManyJobs && !conditions.hasAvailableBytes()
-            : account.getGrantedLimitBytes() - account.getStoredBytes()
-                >= (hasManyJobs ? estimateAmpleCredit() : LONG_POLL_CREDIT_BYTES));
+            ? !conditions.hasAvailableBytes()
+            : account.getGrantedLimitBytes() - account.getStoredBytes() >= estimateAmpleCredit());
   }
 
-  /** Many jobs have small shares. A writer that exceeds this waits for the end of one poll. */
+  /** A writer that exceeds this waits for the end of one poll. */
   private long estimateAmpleCredit() {
     long checkpointBytes =
         log.getHistory().findLastRecord().map(CheckpointRecord::getStoredBytes).orElse(0L);

@@ -58,8 +58,8 @@ public final class CheckpointTimer {
     lastNodeId = nodeId;
   }
 
-  /** If {@code hasManyJobs}, one pause delays many of them, so only long ones are logged. */
-  public void recordCommit(boolean hasManyJobs) {
+  /** One pause delays many jobs, so the least time that is logged grows with {@code jobCount}. */
+  public void recordCommit(int jobCount) {
     long nowNanos = loop.getNanoTime();
     samples.add(
         new Sample(
@@ -72,7 +72,7 @@ public final class CheckpointTimer {
       return;
     }
     Sample slowest = Collections.max(samples, Comparator.comparingLong(Sample::commitNanos));
-    if (slowest.commitNanos() > (hasManyJobs ? 10 : 1) * SLOW_NANOS) {
+    if (slowest.commitNanos() > Math.clamp(jobCount / 6, 1, 10) * SLOW_NANOS) {
       Sample medians =
           new Sample(
               computeMedian(Sample::firstReportNanos),
