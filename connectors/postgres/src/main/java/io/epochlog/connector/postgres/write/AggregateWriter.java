@@ -91,6 +91,7 @@ public final class AggregateWriter implements KeyedWriter {
     arrayWriter =
         new ArrayWriter(
             target,
+            options.schema(),
             guard,
             prologue,
             expressions.buildAssignments("epochlog_change"),

@@ -9,6 +9,7 @@ import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.schema.ColumnType.Kind;
+import io.epochlog.core.schema.Schema;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -35,10 +36,14 @@ final class ArrayWriter {
   private static final String SETTINGS_SQL =
       "SET LOCAL enable_seqscan TO %1$s; SET LOCAL enable_hashjoin TO %1$s; SET LOCAL enable_mergejoin TO %1$s; SET LOCAL plan_cache_mode TO %2$s";
 
-  private static final String BEGIN_SQL =
-      "SAVEPOINT " + SAVEPOINT + "; " + SETTINGS_SQL.formatted("off", "force_generic_plan");
+  private static final String LOOKUP_SETTINGS_SQL =
+      SETTINGS_SQL.formatted("off", "force_generic_plan");
+  private static final String BEGIN_SQL = "SAVEPOINT " + SAVEPOINT + "; " + LOOKUP_SETTINGS_SQL;
   private static final String END_SQL =
       SETTINGS_SQL.formatted("DEFAULT", "DEFAULT") + "; RELEASE " + SAVEPOINT;
+
+  /** No column of the table can have the name of a system column. */
+  private static final String ROW_ID = "ctid";
 
   private final KeyedTarget target;
   private final TableGuard guard;
@@ -46,11 +51,13 @@ final class ArrayWriter {
   private final String assignments;
   private final String insertSql;
   private final ColumnArrays arrays;
+  private final RowLocator locator;
   private boolean supportsTable;
 
   /** {@code assignments} and {@code initialValues} read the row {@code epochlog_change}. */
   ArrayWriter(
       KeyedTarget target,
+      Schema schema,
       TableGuard guard,
       TransactionPrologue prologue,
       String assignments,
@@ -62,6 +69,7 @@ final class ArrayWriter {
     this.prologue = prologue;
     this.assignments = assignments;
     arrays = new ColumnArrays(target);
+    locator = new RowLocator(target, schema);
     supportsTable =
         !assignments.isEmpty()
             && target.columns().size() <= maxColumnCount
@@ -100,7 +108,7 @@ final class ArrayWriter {
     }
     Statements.executeSql(target.connection(), BEGIN_SQL);
     try {
-      insertRows(rows, updateRows(rows, sorted.get(), condition));
+      insertRows(rows, updateExistingRows(rows, sorted.get(), condition));
     } catch (SQLException e) {
       if (INSUFFICIENT_PRIVILEGE_STATE.equals(e.getSQLState()) && !RowErrors.isRowError(e)) {
         // Unlike the staged write, the lookup of ctid needs SELECT on the whole table.
@@ -125,12 +133,28 @@ final class ArrayWriter {
             .allMatch(row -> rows.getValueBytes(row) <= MAX_STATEMENT_BYTES);
   }
 
+  private int[] updateExistingRows(RowBuffer rows, int[] rowIndexes, String condition)
+      throws SQLException {
+    try {
+      return updateRows(rows, rowIndexes, condition, locator.isUseful());
+    } catch (RowLocator.StaleRowIdException _) {
+      // An update of only the missed rows would lock them out of key order, and could deadlock.
+      Statements.executeSql(
+          target.connection(), "ROLLBACK TO " + SAVEPOINT + "; " + LOOKUP_SETTINGS_SQL);
+      locator.forgetRows(rows, rowIndexes);
+      return updateRows(rows, rowIndexes, condition, /* locatesRows= */ false);
+    }
+  }
+
   /** Returns the rows that it has not updated. */
-  private int[] updateRows(RowBuffer rows, int[] rowIndexes, String condition) throws SQLException {
+  private int[] updateRows(RowBuffer rows, int[] rowIndexes, String condition, boolean locatesRows)
+      throws SQLException {
     IntStream.Builder newRows = IntStream.builder();
     int columnCount = target.columns().size();
-    String sql = buildUpdateSql(condition);
     for (int[] part : splitRows(rows, rowIndexes)) {
+      RowLocator.Lookup lookup = locatesRows ? locator.findRows(rows, part) : null;
+      boolean bindsRowIds = lookup != null && lookup.hasRowIds();
+      String sql = buildUpdateSql(condition, bindsRowIds, locatesRows);
       try (PreparedStatement statement = target.connection().prepareStatement(sql)) {
         if (!condition.equals("true")) {
           // The key order check has literal epochs, so a stored plan would not be reused.
@@ -138,14 +162,23 @@ final class ArrayWriter {
         }
         arrays.bindRows(statement, rows, part);
         statement.setInt(columnCount + 1, part.length);
-        statement.setInt(columnCount + 2, part.length);
+        if (lookup == null) {
+          statement.setInt(columnCount + 2, part.length);
+        } else if (bindsRowIds) {
+          statement.setArray(columnCount + 2, lookup.createRowIdArray());
+        }
         try (ResultSet result = statement.executeQuery()) {
-          if (result.next()) {
-            for (int updatedIndex : (Integer[]) result.getArray(1).getArray()) {
-              part[updatedIndex] = -1;
-            }
-            Arrays.stream(part).filter(row -> row >= 0).forEachOrdered(newRows);
+          if (!result.next()) {
+            continue;
           }
+          int[] updatedIndexes = ColumnArrays.decodeIntegers(result.getBytes(1));
+          if (lookup != null && !lookup.recordUpdate(updatedIndexes, result.getBytes(2))) {
+            throw new RowLocator.StaleRowIdException();
+          }
+          for (int updatedIndex : updatedIndexes) {
+            part[updatedIndex] = -1;
+          }
+          Arrays.stream(part).filter(row -> row >= 0).forEachOrdered(newRows);
         }
       }
     }
@@ -178,20 +211,36 @@ final class ArrayWriter {
    * The planner may scan a table that it takes for tiny once for each key. A separate lookup of
    * each row's ctid rules that out, and is slower.
    */
-  private String buildUpdateSql(String condition) {
+  private String buildUpdateSql(String condition, boolean bindsRowIds, boolean returnsRowIds) {
     String match = target.key().buildMatch();
-    String join =
-        prologue.seemsLarge()
-            ? "WHERE " + match
-            : ", LATERAL (SELECT ctid AS id FROM %s target WHERE %s OFFSET 0) found WHERE target.ctid = found.id AND (%2$s) IS TRUE"
-                .formatted(target.name(), match);
+    String join;
+    if (bindsRowIds) {
+      join =
+          "WHERE target.ctid = coalesce(epochlog_change.%3$s, (SELECT ctid FROM %1$s target WHERE %2$s)) AND (%2$s) IS TRUE"
+              .formatted(target.name(), match, ROW_ID);
+    } else if (prologue.seemsLarge()) {
+      join = "WHERE " + match;
+    } else {
+      join =
+          ", LATERAL (SELECT ctid AS id FROM %s target WHERE %s OFFSET 0) found WHERE target.ctid = found.id AND (%2$s) IS TRUE"
+              .formatted(target.name(), match);
+    }
     return """
         WITH epochlog_updated AS (UPDATE %1$s target SET %2$s
-          FROM (SELECT %3$s, generate_series(0, ? - 1) AS %4$s) epochlog_change %5$s AND %6$s
-          RETURNING epochlog_change.%4$s)
-        SELECT coalesce(array_agg(%4$s), '{}') FROM epochlog_updated HAVING count(*) < ?
+          FROM (SELECT %3$s, generate_series(0, ? - 1) AS %4$s%7$s) epochlog_change %5$s AND %6$s
+          RETURNING epochlog_change.%4$s%8$s)
+        SELECT array_send(coalesce(array_agg(%4$s), '{}'))%9$s FROM epochlog_updated %10$s
         """
         .formatted(
-            target.name(), assignments, arrays.buildSelectList(), ROW_INDEX, join, condition);
+            target.name(),
+            assignments,
+            arrays.buildSelectList(),
+            ROW_INDEX,
+            join,
+            condition,
+            bindsRowIds ? ", pg_catalog.unnest(?) AS " + ROW_ID : "",
+            returnsRowIds ? ", target.ctid AS id" : "",
+            returnsRowIds ? ", array_send(coalesce(array_agg(id), '{}'))" : "",
+            returnsRowIds ? "" : "HAVING count(*) < ?");
   }
 }

@@ -20,7 +20,7 @@ import org.postgresql.jdbc.PreferQueryMode;
 /** Binds each column of some rows as a binary array, whose elements are fields of binary COPY. */
 final class ColumnArrays {
   /** The dimension count, the null flag, the element type, the length and the lower bound. */
-  private static final int HEADER_BYTES = 5 * Integer.BYTES;
+  static final int HEADER_BYTES = 5 * Integer.BYTES;
 
   private final KeyedTarget target;
   private final List<ColumnEncoder> encoders = new ArrayList<>();
@@ -54,12 +54,7 @@ final class ColumnArrays {
         PostgresType type = target.getType(target.columns().get(index));
         buffer.clear();
         buffer.skipBytes(HEADER_BYTES);
-        ByteBuffer.wrap(buffer.getArray())
-            .putInt(1)
-            .putInt(1)
-            .putInt(type.oid())
-            .putInt(rowIndexes.length)
-            .putInt(1);
+        putHeader(ByteBuffer.wrap(buffer.getArray()), type.oid(), rowIndexes.length);
         appendElements(encoders.get(index), rows, rowIndexes, buffer);
         statement.setArray(
             index + 1,
@@ -70,6 +65,18 @@ final class ColumnArrays {
       buffer.shrinkCapacity();
       target.channel().getChunk().convertedFields.shrinkCapacity();
     }
+  }
+
+  static void putHeader(ByteBuffer array, int elementOid, int elementCount) {
+    array.putInt(1).putInt(1).putInt(elementOid).putInt(elementCount).putInt(1);
+  }
+
+  /** Decodes a binary {@code integer[]} without nulls. An empty one has a shorter header. */
+  static int[] decodeIntegers(byte[] array) {
+    ByteBuffer buffer = ByteBuffer.wrap(array);
+    int[] values = new int[Math.max(0, array.length - HEADER_BYTES) / (2 * Integer.BYTES)];
+    Arrays.setAll(values, index -> buffer.getInt(HEADER_BYTES + (2 * index + 1) * Integer.BYTES));
+    return values;
   }
 
   private void appendElements(

@@ -70,6 +70,7 @@ public final class UpsertWriter implements KeyedWriter {
     arrayWriter =
         new ArrayWriter(
             target,
+            options.schema(),
             guard,
             prologue,
             buildAssignments(),
