@@ -36,12 +36,6 @@ final class ArrayWriter {
   private static final String SETTINGS_SQL =
       "SET LOCAL enable_seqscan TO %1$s; SET LOCAL enable_hashjoin TO %1$s; SET LOCAL enable_mergejoin TO %1$s; SET LOCAL plan_cache_mode TO %2$s";
 
-  private static final String LOOKUP_SETTINGS_SQL =
-      SETTINGS_SQL.formatted("off", "force_generic_plan");
-  private static final String BEGIN_SQL = "SAVEPOINT " + SAVEPOINT + "; " + LOOKUP_SETTINGS_SQL;
-  private static final String END_SQL =
-      SETTINGS_SQL.formatted("DEFAULT", "DEFAULT") + "; RELEASE " + SAVEPOINT;
-
   /** No column of the table can have the name of a system column. */
   private static final String ROW_ID = "ctid";
 
@@ -53,6 +47,9 @@ final class ArrayWriter {
   private final ColumnArrays arrays;
   private final RowLocator locator;
   private boolean supportsTable;
+
+  /** Whether the running write has sent a statement, and with it its savepoint. */
+  private boolean hasSavepoint;
 
   /** {@code assignments} and {@code initialValues} read the row {@code epochlog_change}. */
   ArrayWriter(
@@ -106,7 +103,7 @@ final class ArrayWriter {
     if (sorted.isEmpty()) {
       return false;
     }
-    Statements.executeSql(target.connection(), BEGIN_SQL);
+    hasSavepoint = false;
     try {
       insertRows(rows, updateExistingRows(rows, sorted.get(), condition));
     } catch (SQLException e) {
@@ -116,11 +113,10 @@ final class ArrayWriter {
       } else if (!RowErrors.isRowError(e)) {
         throw e;
       }
-      Statements.executeSql(
-          target.connection(), "ROLLBACK TO " + SAVEPOINT + "; RELEASE " + SAVEPOINT);
+      rollBackRows();
       return false;
     }
-    Statements.executeSql(target.connection(), END_SQL);
+    // The caller's next savepoint or its commit releases this one.
     return true;
   }
 
@@ -139,8 +135,7 @@ final class ArrayWriter {
       return updateRows(rows, rowIndexes, condition, locator.isUseful());
     } catch (RowLocator.StaleRowIdException _) {
       // An update of only the missed rows would lock them out of key order, and could deadlock.
-      Statements.executeSql(
-          target.connection(), "ROLLBACK TO " + SAVEPOINT + "; " + LOOKUP_SETTINGS_SQL);
+      rollBackRows();
       locator.forgetRows(rows, rowIndexes);
       return updateRows(rows, rowIndexes, condition, /* locatesRows= */ false);
     }
@@ -155,7 +150,7 @@ final class ArrayWriter {
       RowLocator.Lookup lookup = locatesRows ? locator.findRows(rows, part) : null;
       boolean bindsRowIds = lookup != null && lookup.hasRowIds();
       String sql = buildUpdateSql(condition, bindsRowIds, locatesRows);
-      try (PreparedStatement statement = target.connection().prepareStatement(sql)) {
+      try (PreparedStatement statement = prepareStatement(sql)) {
         if (!condition.equals("true")) {
           // The key order check has literal epochs, so a stored plan would not be reused.
           statement.unwrap(PGStatement.class).setPrepareThreshold(0);
@@ -167,7 +162,7 @@ final class ArrayWriter {
         } else if (bindsRowIds) {
           statement.setArray(columnCount + 2, lookup.createRowIdArray());
         }
-        try (ResultSet result = statement.executeQuery()) {
+        try (ResultSet result = executeQuery(statement)) {
           if (!result.next()) {
             continue;
           }
@@ -187,10 +182,42 @@ final class ArrayWriter {
 
   private void insertRows(RowBuffer rows, int[] rowIndexes) throws SQLException {
     for (int[] part : splitRows(rows, rowIndexes)) {
-      try (PreparedStatement statement = target.connection().prepareStatement(insertSql)) {
+      try (PreparedStatement statement = prepareStatement(insertSql)) {
         arrays.bindRows(statement, rows, part);
         statement.execute();
       }
+    }
+  }
+
+  /** The savepoint and the settings take no round trip of their own. */
+  private PreparedStatement prepareStatement(String sql) throws SQLException {
+    return target
+        .connection()
+        .prepareStatement(
+            "%s%s; %s; %s"
+                .formatted(
+                    hasSavepoint ? "" : "SAVEPOINT " + SAVEPOINT + "; ",
+                    SETTINGS_SQL.formatted("off", "force_generic_plan"),
+                    sql,
+                    SETTINGS_SQL.formatted("DEFAULT", "DEFAULT")));
+  }
+
+  /** Returns the first result with rows. */
+  private ResultSet executeQuery(PreparedStatement statement) throws SQLException {
+    hasSavepoint = true;
+    boolean hasRows = statement.execute();
+    while (!hasRows) {
+      hasRows = statement.getMoreResults();
+    }
+    return statement.getResultSet();
+  }
+
+  /** The worker may refuse a value before it has sent any statement. */
+  private void rollBackRows() throws SQLException {
+    if (hasSavepoint) {
+      hasSavepoint = false;
+      Statements.executeSql(
+          target.connection(), "ROLLBACK TO " + SAVEPOINT + "; RELEASE " + SAVEPOINT);
     }
   }
 
