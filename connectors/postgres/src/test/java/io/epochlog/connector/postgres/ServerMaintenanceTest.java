@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.SinkDriver;
@@ -14,6 +18,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -80,6 +85,32 @@ final class ServerMaintenanceTest extends PostgresFixture {
             "ADD COLUMN",
             "vacuum that prevents wraparound",
             queryColumn(server, vacuumSql).getFirst());
+  }
+
+  /** The positions of 4,096 vnodes take several TOAST rows, which an update would write again. */
+  @Test
+  void writesThePositionsOnceInATransactionOfSeveralWrites() throws Exception {
+    long bufferedBytes = measureWalBytes("4MiB");
+    long unbufferedBytes = measureWalBytes("0");
+
+    assertThat(unbufferedBytes).isLessThan(bufferedBytes * 5 / 4);
+  }
+
+  private long measureWalBytes(String bufferSize) throws Exception {
+    server.executeSql("DROP TABLE IF EXISTS events, epochlog_progress");
+    SinkClaim claim =
+        new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, new VnodeRange(0, 4096));
+    try (SinkDriver driver =
+        new SinkDriver(createSink(options.withOption("buffer_size", bufferSize)), SCHEMA, claim)) {
+      Random random = new Random(1);
+      driver.claimVnodesFrom(_ -> random.nextInt(1 << 24));
+      String sql = "SELECT pg_current_wal_lsn() - '0/0'";
+      long startBytes = Long.parseLong(queryColumn(server, sql).getFirst());
+      for (int id = 0; id < 50; id++) {
+        driver.addRow(0, id).commitRows();
+      }
+      return Long.parseLong(queryColumn(server, sql).getFirst()) - startBytes;
+    }
   }
 
   private long queryTemporaryTables(String aggregate) throws SQLException {

@@ -71,7 +71,7 @@ final class RowIdCache {
   }
 
   private int getBucketStart(long keyHash) {
-    return (int) ((keyHash & 0xFFFFFFFFL) * (entries.length / BUCKET_SIZE) >>> Integer.SIZE)
+    return (int) (((keyHash & 0xFFFFFFFFL) * (entries.length / BUCKET_SIZE)) >>> Integer.SIZE)
         * BUCKET_SIZE;
   }
 }

@@ -41,14 +41,6 @@ final class RowLocator {
   private static final long STATISTICS_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SUSPENSION_NANOS = Duration.ofMinutes(1).toNanos();
 
-  /** Selects the row count, and the row versions that fit in the free space of a page. */
-  private static final String STATISTICS_SQL =
-      """
-      SELECT reltuples, reltuples / relpages * (100 - option_value::integer) / option_value::integer
-      FROM pg_class, pg_options_to_table(reloptions)
-      WHERE oid = %s AND option_name = 'fillfactor' AND reltuples >= %d AND relpages > 0 AND has_table_privilege(oid, 'SELECT')
-      """;
-
   /** A ctid did not lead to its key's row. The statement's other updates must be rolled back. */
   static final class StaleRowIdException extends SQLException {
     private static final long serialVersionUID = 1L;
@@ -79,8 +71,7 @@ final class RowLocator {
       statistics =
           Statements.queryRows(
                   target.connection(),
-                  STATISTICS_SQL.formatted(
-                      TransactionPrologue.buildRegclass(target.name()), MIN_ROW_COUNT),
+                  buildStatisticsSql(),
                   row -> new Statistics(row.getLong(1), PRUNINGS_PER_FREE_SPACE / row.getDouble(2)))
               .stream()
               .findFirst()
@@ -100,6 +91,16 @@ final class RowLocator {
     for (long keyHash : hashKeys(rows, rowIndexes)) {
       cache.putRowId(keyHash, RowIdCache.NO_ROW_ID);
     }
+  }
+
+  /** Selects the row count, and the row versions that fit in the free space of a page. */
+  private String buildStatisticsSql() {
+    return """
+      SELECT reltuples, reltuples / relpages * (100 - option_value::integer) / option_value::integer
+      FROM pg_class, pg_options_to_table(reloptions)
+      WHERE oid = %s AND option_name = 'fillfactor' AND reltuples >= %d AND relpages > 0 AND has_table_privilege(oid, 'SELECT')
+      """
+        .formatted(TransactionPrologue.buildRegclass(target.name()), MIN_ROW_COUNT);
   }
 
   private long[] hashKeys(RowBuffer rows, int[] rowIndexes) {

@@ -2,6 +2,7 @@ package io.epochlog.connector.sql.progress;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -39,6 +40,7 @@ public class ProgressStore {
   private final SinkClaim claim;
   private final String sinkId;
   private final String updateSql;
+  private final String lockSql;
   private @Nullable RangeProgress progress;
   private long commitCount;
   private long[] claimedSequences = new long[0];
@@ -57,13 +59,16 @@ public class ProgressStore {
     this.table = table;
     this.claim = claim;
     this.sinkId = claim.sinkId().toString();
-    updateSql =
+    String condition =
         """
-        UPDATE %s SET commit_count = ?, last_epoch = ?, sequence_sum = ?, positions = ?
         WHERE sink_id = ? AND start_vnode = ? AND end_vnode = ? AND generation = ? AND commit_count = ?
           AND sequence_sum = ?
-        """
-            .formatted(table);
+        """;
+    updateSql =
+        "UPDATE %s SET commit_count = ?, last_epoch = ?, sequence_sum = ?, positions = ? %s"
+            .formatted(table, condition);
+    // Equal positions would be compressed, stored and logged again.
+    lockSql = "UPDATE %s SET commit_count = commit_count %s".formatted(table, condition);
   }
 
   /** Returns the progress of every claimed vnode in a table that only one sink uses. */
@@ -138,21 +143,25 @@ public class ProgressStore {
       }
       current.setProgress(update.progress());
     }
-    long expectedCommitCount = commitCount;
-    commitCount += updates.isEmpty() ? 0 : 1;
-    return new BoundStatement(
-        updateSql,
+    List<Object> conditionValues =
         List.of(
-            commitCount,
-            current.getLastEpoch(),
-            current.getSequenceSum(),
-            current.encodePositions(),
             sinkId,
             claim.vnodes().start(),
             claim.vnodes().end(),
             claim.generation().value(),
-            expectedCommitCount,
-            expectedSequenceSum));
+            commitCount,
+            expectedSequenceSum);
+    if (updates.isEmpty()) {
+      return new BoundStatement(lockSql, conditionValues);
+    }
+    commitCount++;
+    return new BoundStatement(
+        updateSql,
+        ImmutableList.builder()
+            .add(commitCount, current.getLastEpoch(), current.getSequenceSum())
+            .add(current.encodePositions())
+            .addAll(conditionValues)
+            .build());
   }
 
   /** Throws {@code FENCED} unless the statement of {@link #buildUpdate} has changed its row. */
