@@ -27,7 +27,7 @@ public record BenchReport(
     Window window,
     double storedBytesPerRow,
     @Nullable Long maxSaveDelayMillis,
-    Latencies.@Nullable Summary freshness,
+    Freshness.@Nullable Summary freshness,
     @Nullable Double catchUpSeconds,
     long catchUpRowCount,
     Map<Phase, Latencies.Summary> checkpoints,
@@ -127,7 +127,7 @@ public record BenchReport(
       table.addRow("Catch-up", roundToHundredths(catchUpSeconds) + " s");
     }
     if (freshness != null) {
-      table.addRow("Freshness", formatLatency(freshness));
+      table.addRow("Freshness", freshness.formatFigures());
     }
     checkpoints.forEach(
         (phase, latency) -> table.addRow("Checkpoint, " + phase.getName(), formatLatency(latency)));
@@ -155,7 +155,10 @@ public record BenchReport(
         .onlineFreshness()
         .forEach(
             (phase, latency) ->
-                table.addRow("Valkey freshness, " + phase.getName(), formatLatency(latency)));
+                table.addRow("Valkey freshness, " + phase.getName(), latency.formatFigures()));
+    stores
+        .onlineBytesPerKey()
+        .ifPresent(bytes -> table.addRow("Valkey memory per key", bytes + " bytes"));
     peakMemoryBytes.forEach(
         (role, bytes) -> table.addRow("Peak memory, " + role, Formats.formatBytes(bytes)));
     return table.formatRows("");

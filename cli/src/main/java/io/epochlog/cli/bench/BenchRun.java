@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ final class BenchRun {
   private final JobMonitor monitor;
   private final NavigableMap<Phase, Long> phaseStartMillis = new TreeMap<>();
   private final CommitTracker onlineCommits;
-  private final Map<Phase, Latencies.Summary> onlineFreshness = new EnumMap<>(Phase.class);
+  private final Map<Phase, Freshness.Summary> onlineFreshness = new EnumMap<>(Phase.class);
   private List<SinkObserver> observers = List.of();
   private @Nullable Double catchUpSeconds;
   private long nextOffsetReportMillis;
@@ -165,7 +166,7 @@ final class BenchRun {
 
   /** Assigns the online store's commits since the previous call to the current phase. */
   private void recordOnlineFreshness() {
-    Latencies freshness = onlineCommits.takeFreshness();
+    Freshness freshness = onlineCommits.takeFreshness();
     if (!freshness.isEmpty()) {
       onlineFreshness.put(phaseStartMillis.lastKey(), freshness.computeSummary());
     }
@@ -310,7 +311,11 @@ final class BenchRun {
         load.isKeyed() && sink.type() == BenchSink.Type.POSTGRES
             ? PostgresMeter.countChangedKeys(sink.database(), sink.table())
             : 0;
-    return new StoreFigures(cpuSeconds, changedKeyCount, onlineFreshness);
+    return new StoreFigures(
+        cpuSeconds,
+        changedKeyCount,
+        onlineFreshness,
+        job.valkey() == null ? OptionalLong.empty() : job.valkey().readBytesPerKey());
   }
 
   private void checkHealth() {

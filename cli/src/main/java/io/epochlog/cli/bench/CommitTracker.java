@@ -14,7 +14,7 @@ public final class CommitTracker {
 
   private final OfferSchedule schedule;
   private final long[] rowCounts;
-  private Latencies freshness = new Latencies();
+  private Freshness freshness = new Freshness();
   private final SplittableRandom random = new SplittableRandom(0);
   private long totalRowCount;
   private long rowCountBeforeCatchUp;
@@ -36,10 +36,11 @@ public final class CommitTracker {
       long newRowCount = committedRowCounts[vnode] - rowCounts[vnode];
       if (newRowCount > 0 && measuringFreshness) {
         // One random row stands for all but the oldest, which keeps the maximum exact.
-        freshness.recordMillis(getAgeMillis(timeMillis, vnode, rowCounts[vnode]), 1);
+        freshness.recordRows(timeMillis, getAgeMillis(timeMillis, vnode, rowCounts[vnode]), 1);
         if (newRowCount > 1) {
           long sequence = rowCounts[vnode] + random.nextLong(1, newRowCount);
-          freshness.recordMillis(getAgeMillis(timeMillis, vnode, sequence), newRowCount - 1);
+          freshness.recordRows(
+              timeMillis, getAgeMillis(timeMillis, vnode, sequence), newRowCount - 1);
         }
       }
       totalRowCount += newRowCount;
@@ -62,14 +63,14 @@ public final class CommitTracker {
   }
 
   /** Returns the times from scheduled offer to commit. Call it once they are no longer measured. */
-  public synchronized Latencies getFreshness() {
+  public synchronized Freshness getFreshness() {
     return freshness;
   }
 
   /** Returns the times from scheduled offer to commit since the previous call. */
-  synchronized Latencies takeFreshness() {
-    Latencies taken = freshness;
-    freshness = new Latencies();
+  synchronized Freshness takeFreshness() {
+    Freshness taken = freshness;
+    freshness = new Freshness();
     return taken;
   }
 

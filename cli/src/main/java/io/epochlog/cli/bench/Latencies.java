@@ -26,6 +26,10 @@ public final class Latencies {
     return histogram.getTotalCount() == 0;
   }
 
+  long computePercentile(double percentile) {
+    return histogram.getValueAtPercentile(percentile);
+  }
+
   /** Returns the percentiles by nearest rank. */
   public Summary computeSummary() {
     return new Summary(

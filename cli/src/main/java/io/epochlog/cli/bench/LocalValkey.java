@@ -4,6 +4,7 @@ import io.epochlog.testing.ValkeyServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import redis.clients.jedis.Jedis;
@@ -25,19 +26,31 @@ final class LocalValkey implements AutoCloseable {
 
   /** Returns the user and system time of the servers and of their exited child processes. */
   double readCpuSeconds() {
-    Pattern field = Pattern.compile("used_cpu_(?:sys|user)(?:_children)?:([0-9.]+)");
-    double seconds = 0;
+    return sumInfoFields("cpu", "used_cpu_(?:sys|user)(?:_children)?:");
+  }
+
+  /** Returns the memory that the servers have allocated for each key, metadata included. */
+  OptionalLong readBytesPerKey() {
+    double keyCount = sumInfoFields("keyspace", "db0:keys=");
+    return keyCount == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(Math.round(sumInfoFields("memory", "used_memory:") / keyCount));
+  }
+
+  private double sumInfoFields(String section, String namePattern) {
+    Pattern field = Pattern.compile(namePattern + "([0-9.]+)");
+    double sum = 0;
     for (ValkeyServer server : servers) {
       try (Jedis client = server.openClient()) {
-        seconds +=
+        sum +=
             field
-                .matcher(client.info("cpu"))
+                .matcher(client.info(section))
                 .results()
                 .mapToDouble(match -> Double.parseDouble(match.group(1)))
                 .sum();
       }
     }
-    return seconds;
+    return sum;
   }
 
   @Override

@@ -64,9 +64,24 @@ class MeasurementTest {
       commits.recordCommits(millis + 100, countDueRows(millis, millis));
     }
 
-    Latencies.Summary freshness = commits.getFreshness().computeSummary();
+    Freshness.Summary freshness = commits.getFreshness().computeSummary();
     assertThat(freshness.p50()).isCloseTo(600, within(30L));
     assertThat(freshness.max()).isCloseTo(1100, within(5L));
+  }
+
+  @Test
+  void reportsTheTailOfTheWorstWindow() {
+    Freshness freshness = new Freshness();
+    for (long millis = 0; millis < 100_000; millis += 1000) {
+      freshness.recordRows(millis, 100, 1000);
+      if (millis == 35_000) {
+        freshness.recordRows(millis, 700, 50);
+        freshness.recordRows(millis, 900, 1);
+      }
+    }
+
+    assertThat(freshness.computeSummary())
+        .isEqualTo(new Freshness.Summary(100, 100, 100, 700, 900));
   }
 
   @Test

@@ -36,6 +36,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -162,7 +163,8 @@ final class FlinkSqlCommand implements Callable<Integer> {
             new StoreFigures(
                 Map.of(StoreFigures.POSTGRES, database.readCpuSeconds().orElseThrow()),
                 PostgresMeter.countChangedKeys(sink.database(), sink.table()),
-                Map.of()));
+                Map.of(),
+                OptionalLong.empty()));
         commits.setMeasuringFreshness(true);
       }
       BenchReport.Window window = readings.getFirst().measureWindowUntil(readings.getLast());
