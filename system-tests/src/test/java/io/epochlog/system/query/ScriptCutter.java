@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ScriptCutter implements AutoCloseable {
   /** The argument that only a commit script has. */
   private static final List<String> MODE_ARGUMENTS =
-      List.of("COMMIT_ALL_PARTS", "COMMIT_FIRST_PART");
+      List.of("COMMIT_ALL_PARTS", "COMMIT_ONLY_PART", "COMMIT_FIRST_PART");
 
   private final ServerSocket listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();

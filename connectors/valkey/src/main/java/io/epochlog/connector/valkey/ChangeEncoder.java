@@ -2,7 +2,7 @@ package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -62,7 +62,7 @@ final class ChangeEncoder {
       values.add(ValueText.formatValue(rows.getColumn(index), row));
     }
     return new Change(
-        ByteString.copyFrom(options.keySpace().encodeKey(rows, keyIndexes, row)),
+        UnsafeByteOperations.unsafeWrap(options.keySpace().encodeKey(rows, keyIndexes, row)),
         operation,
         rows.getVnode(row),
         epoch,

@@ -13,14 +13,17 @@ final class CommitPart {
   /** A Lua call takes fewer than 8,000 arguments. */
   private static final int COMMAND_FIELD_COUNT = 1000;
 
+  private static final int EXPECTED_BYTES_PER_KEY = 96;
+
   private final MessagePack reads = new MessagePack();
   private final MessagePack deletes = new MessagePack();
-  private final MessagePack assignments = new MessagePack();
+  private final MessagePack assignments;
   private final MessagePack digestEntries = new MessagePack();
   private final Map<String, List<byte[]>> metadataByKey = new HashMap<>();
   private final String digestsKey;
 
-  CommitPart(KeySpace keySpace) {
+  CommitPart(KeySpace keySpace, int expectedKeyCount) {
+    assignments = new MessagePack(EXPECTED_BYTES_PER_KEY * expectedKeyCount);
     digestsKey = KeyList.formatDigestsKey(keySpace);
   }
 
@@ -31,7 +34,7 @@ final class CommitPart {
 
   /** Makes the commit depend on {@code HMGET} still returning {@code values}. */
   void requireValues(byte[] key, List<byte[]> fields, List<?> values) {
-    reads.addValue(fields.size());
+    reads.addInteger(fields.size());
     reads.addString(key);
     fields.forEach(reads::addString);
     values.forEach(value -> reads.addString((byte[]) value));
@@ -53,7 +56,7 @@ final class CommitPart {
       valueCount += values[index] == null ? 0 : 1;
     }
     if (valueCount > 0) {
-      assignments.addValue(1 + 2 * valueCount);
+      assignments.addInteger(1 + 2 * valueCount);
       assignments.addString(key);
       for (int index = 0; index < fields.size(); index++) {
         if (values[index] != null) {
@@ -81,7 +84,7 @@ final class CommitPart {
     metadataByKey.forEach(
         (hashKey, items) -> {
           for (List<byte[]> pairs : partitionFields(items)) {
-            assignments.addValue(1 + pairs.size());
+            assignments.addInteger(1 + pairs.size());
             assignments.addValue(hashKey);
             pairs.forEach(assignments::addString);
           }

@@ -8,6 +8,7 @@ import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,18 +42,17 @@ record KeySpace(String prefix, int keyColumnCount) {
   }
 
   byte[] encodeKey(RowBatch rows, int[] keyIndexes, int row) {
-    StringBuilder key = new StringBuilder(new String(prefix.getBytes(UTF_8), ISO_8859_1));
+    byte[] key = prefix.getBytes(UTF_8);
     for (int index = 0; index < keyIndexes.length; index++) {
-      ColumnVector column = rows.getColumn(keyIndexes[index]);
-      byte[] value = ValueText.formatValue(column, row);
-      String text =
-          value == null
-              ? "\\N"
-              : new String(value, ISO_8859_1).replace("\\", "\\\\").replace(":", "\\:");
-      boolean isNegativeZero = text.equals("-0") && column.getDefinition().type().isFloat();
-      key.append(index == 0 ? "" : ":").append(isNegativeZero ? "0" : text);
+      byte[] value = escapeValue(rows.getColumn(keyIndexes[index]), row);
+      int start = key.length + (index == 0 ? 0 : 1);
+      key = Arrays.copyOf(key, start + value.length);
+      System.arraycopy(value, 0, key, start, value.length);
+      if (index > 0) {
+        key[start - 1] = ':';
+      }
     }
-    return key.toString().getBytes(ISO_8859_1);
+    return key;
   }
 
   /** Returns the value of each key column. */
@@ -75,6 +75,20 @@ record KeySpace(String prefix, int keyColumnCount) {
       }
     }
     return values;
+  }
+
+  private static byte[] escapeValue(ColumnVector column, int row) {
+    byte[] value = ValueText.formatValue(column, row);
+    if (value == null) {
+      return "\\N".getBytes(ISO_8859_1);
+    }
+    String text = new String(value, ISO_8859_1);
+    if (text.equals("-0") && column.getDefinition().type().isFloat()) {
+      return "0".getBytes(ISO_8859_1);
+    }
+    return text.indexOf('\\') < 0 && text.indexOf(':') < 0
+        ? value
+        : text.replace("\\", "\\\\").replace(":", "\\:").getBytes(ISO_8859_1);
   }
 
   private int countSeparators() {

@@ -30,13 +30,27 @@ final class MessagePack {
   private static final int MAX_SHORT_STRING_BYTES = 31;
   private static final int MAX_SHORT_MAP_SIZE = 15;
   private static final int HEADER_BYTES = 5;
+  private static final int DEFAULT_CAPACITY_BYTES = 64;
 
-  private ByteBuffer buffer = ByteBuffer.allocate(64);
+  private ByteBuffer buffer;
   private int valueCount;
+
+  MessagePack(int expectedBytes) {
+    buffer = ByteBuffer.allocate(expectedBytes);
+  }
+
+  MessagePack() {
+    this(DEFAULT_CAPACITY_BYTES);
+  }
 
   /** Takes byte arrays, strings, booleans, integers, lists, maps, and writers as arrays. */
   static byte[] packValues(@Nullable Object... values) {
-    MessagePack output = new MessagePack();
+    int expectedBytes = DEFAULT_CAPACITY_BYTES;
+    for (Object value : values) {
+      expectedBytes +=
+          value instanceof MessagePack array ? array.buffer.position() + DEFAULT_CAPACITY_BYTES : 0;
+    }
+    MessagePack output = new MessagePack(expectedBytes);
     for (Object value : values) {
       output.writeValue(value);
     }
@@ -60,6 +74,11 @@ final class MessagePack {
   /** Appends an element. A null becomes false, because a Lua array cannot hold nil. */
   void addString(byte @Nullable [] bytes) {
     writeString(bytes);
+    valueCount++;
+  }
+
+  void addInteger(int number) {
+    writeHeader(INT32_TAG, number);
     valueCount++;
   }
 

@@ -47,7 +47,7 @@ final class PartPlanner {
     groupsByKey = LinkedHashMap.newLinkedHashMap(changes.size());
     changeGroups = new ArrayList<>(changes.size());
     changes.forEach(change -> changeGroups.add(addGroup(change.key())));
-    part = new CommitPart(options.keySpace());
+    part = new CommitPart(options.keySpace(), groupsByKey.size());
   }
 
   Group addGroup(ByteString key) {

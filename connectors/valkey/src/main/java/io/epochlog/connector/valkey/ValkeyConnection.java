@@ -384,9 +384,7 @@ final class ValkeyConnection implements SinkConnection {
       VnodeProgress next = update.progress();
       entries.add(
           new CommitScript.EntryUpdate(
-              Integer.toString(next.vnode()),
-              formatEntry(next),
-              next.nextSequence() - update.expectedSequence()));
+              next.vnode(), formatEntry(next), next.nextSequence() - update.expectedSequence()));
       ChangeBuffer.Reader changes = buffer.openReader(next.vnode());
       for (Change change = changes.readChange(); change != null; change = changes.readChange()) {
         // Readers must not see the state between the two rows of an update.

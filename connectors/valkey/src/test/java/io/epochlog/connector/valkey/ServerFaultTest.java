@@ -71,6 +71,22 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @Test
+  void appliesEachRowOnceIfThePermissionsExcludeSingleKeys() throws Exception {
+    SinkDriver driver = openSumDriver().addRow(0, "a", 1).addRow(0, "z", 2).addRow(0, "b", 3);
+    Jedis client = openClient();
+    client.aclSetUser("default", "resetkeys", "~epochlog:*", "~card:[^z]*", "%R~*");
+    assertFailure(REJECTED, "NOPERM", driver::commitRows);
+    assertFailure(REJECTED, "NOPERM", this::openSumDriver);
+    client.aclSetUser("default", "allkeys");
+
+    assertThat(openSumDriver().getCommittedRowCount()).isEqualTo(3);
+
+    assertThat(List.of("a", "z", "b"))
+        .map(key -> client.hget("card:" + key, "v0"))
+        .containsExactly("1", "2", "3");
+  }
+
+  @Test
   void refusesCommitAfterTheProgressHasReturnedToAnEarlierState() throws Exception {
     Jedis client = openClient();
     SinkDriver driver = openSumDriver();
