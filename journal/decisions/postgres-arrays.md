@@ -62,7 +62,7 @@ The statements ran once each, interleaved, in a bare client on 2M keys in random
 
 The server's profile is now about 30% index search and 18% page pruning; unnesting the arrays is 1.5%. The earlier prototype had halved the time on 125,000 keys, which probably fitted the processor's cache.
 
-With known `ctid`s in heap order, a bare update took 3,161 against 5,779 ns. That is the next step. It needs a cache of about 8 bytes a key within the worker's memory limit, and it changes the lock order between jobs.
+With known `ctid`s in heap order, a bare update took 3,161 against 5,779 ns. That was [the next step](postgres-row-ids.md). It needs a cache of about 8 bytes a key within the worker's memory limit, and it changes the lock order between jobs.
 Partitioned tables and tables with triggers or foreign keys are still staged.
 
 ## Wrong guesses

@@ -246,7 +246,7 @@ public final class StatusText {
         facts.addRow(
             sink.getName() + " warning",
             sink.getHostUnreachable()
-                ? "committed rows stay in the log, and throttle the job once they fill its disk space, because a host of its URL does not answer and may have been promoted; if it is gone, remove it with sink update"
+                ? "committed rows stay in the log, and throttle the job once they fill its disk space, because a host of its URL does not answer and may have been promoted; the workers' logs name it; if it is gone, remove it with sink update"
                 : "no retained row is released for up to 60 s, because a host of its URL does not answer and may have been promoted");
       }
     }

@@ -3,6 +3,7 @@ package io.epochlog.connector.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
@@ -11,10 +12,14 @@ import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -45,7 +50,7 @@ final class RowLocatorTest extends PostgresFixture {
     SinkDriver driver = openTable("increment", fillFactor);
     int commitCount = 40;
     for (int commit = 0; commit < commitCount; commit++) {
-      addAllKeys(driver).commitRows();
+      addAllKeys(driver, 0).commitRows();
     }
     driver.close();
 
@@ -69,17 +74,47 @@ final class RowLocatorTest extends PostgresFixture {
       })
   void addsEachRowOnceAfterAnotherClientHasMovedRows(String sql) throws Exception {
     SinkDriver driver = openTable("increment", 45);
-    addAllKeys(driver).commitRows();
-    addAllKeys(driver).commitRows();
+    addAllKeys(driver, 0).commitRows();
+    addAllKeys(driver, 0).commitRows();
 
     server.executeSql(sql);
-    addAllKeys(driver).commitRows();
-    addAllKeys(driver).commitRows();
+    addAllKeys(driver, 0).commitRows();
+    addAllKeys(driver, 0).commitRows();
 
     assertThat(queryColumn(server, "SELECT count(*) || ' ' || sum(amount) FROM events"))
         .containsExactly("20000 " + 4 * KEY_COUNT);
     assertThat(queryColumn(server, "SELECT count(*) FROM events WHERE amount = 4"))
         .containsExactly(String.valueOf(KEY_COUNT));
+  }
+
+  /** Each connection makes the other's ctids stale. A deadlock would fail a commit. */
+  @Test
+  void addsEachRowOnceWhileAnotherConnectionUpdatesTheSameKeys() throws Exception {
+    List<SinkDriver> drivers =
+        List.of(
+            openTable("increment", 45),
+            openVnodeDriver(createSumOptions("increment"), SUM_SCHEMA, 1));
+    int commitCount = 30;
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<?>> results = new ArrayList<>();
+      for (int index = 0; index < drivers.size(); index++) {
+        int vnode = index;
+        results.add(
+            executor.submit(
+                () -> {
+                  for (int commit = 0; commit < commitCount; commit++) {
+                    addAllKeys(drivers.get(vnode), vnode).commitRows();
+                  }
+                  return true;
+                }));
+      }
+      for (Future<?> result : results) {
+        result.get();
+      }
+    }
+
+    assertThat(queryColumn(server, "SELECT DISTINCT amount FROM events ORDER BY 1"))
+        .containsExactly("0", String.valueOf(2 * commitCount));
   }
 
   /** Deletes and dead letters leave single stale ctids, which do not suspend the lookups. */
@@ -121,18 +156,19 @@ final class RowLocatorTest extends PostgresFixture {
         INSERT INTO events SELECT generate_series(0, 19999), 0; ANALYZE events
         """
             .formatted(fillFactor));
-    return openVnodeDriver(
-        createOptions(server.getPort())
-            .withOption("mode", mode)
-            .withOption("buffer_size", "4MiB")
-            .withOption("dead_letter_table", "letters"),
-        SUM_SCHEMA,
-        0);
+    return openVnodeDriver(createSumOptions(mode), SUM_SCHEMA, 0);
   }
 
-  private static SinkDriver addAllKeys(SinkDriver driver) {
+  private static ConnectorOptions createSumOptions(String mode) {
+    return createOptions(server.getPort())
+        .withOption("mode", mode)
+        .withOption("buffer_size", "4MiB")
+        .withOption("dead_letter_table", "letters");
+  }
+
+  private static SinkDriver addAllKeys(SinkDriver driver, int vnode) {
     for (long id = 0; id < ROW_COUNT; id += KEY_STEP) {
-      driver.addRow(0, id, 1L);
+      driver.addRow(vnode, id, 1L);
     }
     return driver;
   }

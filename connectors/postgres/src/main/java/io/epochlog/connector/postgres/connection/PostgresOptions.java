@@ -60,7 +60,8 @@ public record PostgresOptions(
           "(?i)(password|[?&;](pass|passwd|pwd|secret|token))\\s*=|^[^?]*@|//[^/?]*%40|[?&][^=&]*@|//[^/?]*:[^/]*[?][^=]*@");
   private static final String PASSWORD_ADVICE =
       "job options are replicated and shown; put the user in \"user\", and the name of an"
-          + " environment variable that holds the password in \"password_env\"";
+          + " environment variable that holds the password in \"password_env\", or a file in"
+          + " \"password_file\"";
 
   /** What the sinks of one process have in common if they may share probes. */
   record Login(String url, @Nullable String user, @Nullable SecretVariable passwordVariable) {}
