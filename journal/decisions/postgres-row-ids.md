@@ -15,7 +15,7 @@ A connection remembers the `ctid` that its update returned for each key. The nex
 | Memory | One array for the process, of 8 bytes a key and at most a sixteenth of the heap, behind a soft reference. An entry is a hint, so it needs no lock and no lease. |
 | A stale `ctid` | The write is rolled back and repeated through the index. Updating only the missed rows would lock out of key order, and deadlock with another job. |
 | Another writer | Two stale entries in one statement suspend the lookups for a minute. |
-| A cold cache, as in a catch-up | Below 30% of hits, the statement is the former one, and only returns the `ctid`s. |
+| A cold cache, as in a catch-up | Below 30% of hits, the statement is the former one, and only returns the `ctid`s. Below 1%, only every eighth does that, because the keys of a catch-up do not repeat. |
 
 ## Measurements
 

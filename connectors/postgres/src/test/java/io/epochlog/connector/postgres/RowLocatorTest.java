@@ -87,6 +87,24 @@ final class RowLocatorTest extends PostgresFixture {
         .containsExactly(String.valueOf(KEY_COUNT));
   }
 
+  /** A catch-up moves the rows of a few known keys, and does not return their ctids. */
+  @Test
+  void keepsSkippingTheIndexAfterAWriteOfUnknownKeys() throws Exception {
+    SinkDriver driver = openTable("increment", 45);
+    addAllKeys(driver, 0).commitRows();
+    for (long id = 1; id < ROW_COUNT; id += KEY_STEP) {
+      driver.addRow(0, id, 1L);
+    }
+    driver.addRow(0, 0L, 1L).addRow(0, 40L, 1L).addRow(0, 80L, 1L).addRow(0, 120L, 1L).commitRows();
+    addAllKeys(driver, 0).commitRows();
+    driver.close();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> readCounter("n_tup_upd") >= 3 * KEY_COUNT + 4);
+    assertThat(readCounter("idx_scan")).isLessThan(5 * KEY_COUNT / 2);
+  }
+
   /** Each connection makes the other's ctids stale. A deadlock would fail a commit. */
   @Test
   void addsEachRowOnceWhileAnotherConnectionUpdatesTheSameKeys() throws Exception {

@@ -149,7 +149,7 @@ final class ArrayWriter {
     for (int[] part : splitRows(rows, rowIndexes)) {
       RowLocator.Lookup lookup = locatesRows ? locator.findRows(rows, part) : null;
       boolean bindsRowIds = lookup != null && lookup.hasRowIds();
-      String sql = buildUpdateSql(condition, bindsRowIds, locatesRows);
+      String sql = buildUpdateSql(condition, bindsRowIds, lookup != null);
       try (PreparedStatement statement = prepareStatement(sql)) {
         if (!condition.equals("true")) {
           // The key order check has literal epochs, so a stored plan would not be reused.

@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PgArray;
 
@@ -38,6 +39,11 @@ final class RowLocator {
   /** A statement with ctids fetches the row of each other key twice. */
   private static final double MIN_HIT_SHARE = 0.3;
 
+  /** Below this share of known keys, a statement is cold, and only some of those return ctids. */
+  private static final double MIN_REPEAT_SHARE = 0.01;
+
+  private static final int COLD_STATEMENTS_PER_RECORDING = 8;
+
   private static final long STATISTICS_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SUSPENSION_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -58,6 +64,7 @@ final class RowLocator {
 
   private Statistics statistics = Statistics.UNSUITABLE;
   private long expiryNanos = System.nanoTime();
+  private long coldStatementCount;
 
   RowLocator(KeyedTarget target, Schema schema) {
     this.target = target;
@@ -80,9 +87,28 @@ final class RowLocator {
     return statistics.indexShare() <= MAX_INDEX_SHARE;
   }
 
-  /** Looks up the keys of one statement. */
-  Lookup findRows(RowBuffer rows, int[] rowIndexes) {
-    return new Lookup(hashKeys(rows, rowIndexes));
+  /**
+   * Looks up the keys of one statement. Returns null if that should not return ctids, because its
+   * keys seem not to repeat, as in a catch-up.
+   */
+  @Nullable Lookup findRows(RowBuffer rows, int[] rowIndexes) {
+    RowIdCache cache = RowIdCache.getCache(statistics.rowCount());
+    long[] keyHashes = hashKeys(rows, rowIndexes);
+    long[] rowIds = Arrays.stream(keyHashes).map(cache::findRowId).toArray();
+    if (countRowIds(rowIds) >= MIN_REPEAT_SHARE * rowIds.length
+        || coldStatementCount++ % COLD_STATEMENTS_PER_RECORDING == 0) {
+      return new Lookup(cache, keyHashes, rowIds);
+    }
+    for (int index = 0; index < rowIds.length; index++) {
+      if (rowIds[index] != RowIdCache.NO_ROW_ID) {
+        cache.putRowId(keyHashes[index], RowIdCache.NO_ROW_ID);
+      }
+    }
+    return null;
+  }
+
+  private static long countRowIds(long[] rowIds) {
+    return Arrays.stream(rowIds).filter(rowId -> rowId != RowIdCache.NO_ROW_ID).count();
   }
 
   /** Removes the ctids of rows whose update has been rolled back. */
@@ -120,30 +146,27 @@ final class RowLocator {
 
   /** The ctids of one statement's keys. */
   final class Lookup {
-    private final RowIdCache cache = RowIdCache.getCache(statistics.rowCount());
+    private final RowIdCache cache;
     private final long[] keyHashes;
     private final long[] rowIds;
 
-    private Lookup(long[] keyHashes) {
+    private Lookup(RowIdCache cache, long[] keyHashes, long[] rowIds) {
+      this.cache = cache;
       this.keyHashes = keyHashes;
-      rowIds = new long[keyHashes.length];
+      this.rowIds = rowIds;
       ThreadLocalRandom random = ThreadLocalRandom.current();
       for (int index = 0; index < rowIds.length; index++) {
-        if (random.nextDouble() >= statistics.indexShare()) {
-          rowIds[index] = cache.findRowId(keyHashes[index]);
+        if (random.nextDouble() < statistics.indexShare()) {
+          rowIds[index] = RowIdCache.NO_ROW_ID;
         }
       }
-      if (countRowIds() < MIN_HIT_SHARE * rowIds.length) {
+      if (countRowIds(rowIds) < MIN_HIT_SHARE * rowIds.length) {
         Arrays.fill(rowIds, RowIdCache.NO_ROW_ID);
       }
     }
 
     boolean hasRowIds() {
-      return countRowIds() > 0;
-    }
-
-    private long countRowIds() {
-      return Arrays.stream(rowIds).filter(rowId -> rowId != RowIdCache.NO_ROW_ID).count();
+      return countRowIds(rowIds) > 0;
     }
 
     /** Returns a {@code tid[]} with null for each key that must use the index. */
@@ -182,7 +205,7 @@ final class RowLocator {
         rowIds[index] = RowIdCache.NO_ROW_ID;
         offset += ELEMENT_BYTES;
       }
-      long staleCount = countRowIds();
+      long staleCount = countRowIds(rowIds);
       // One can be a collision of hashes. More show another writer, a delete or a rewrite.
       if (staleCount > 1) {
         suspendLookups();
