@@ -32,7 +32,7 @@ The expiry travels with the node's version in its heartbeats. The certificate of
 
 ## Secret files
 
-`ConnectorOptions.findSecretVariable` returns the file form of each key, so no connector changed, and Valkey's own reader of `password_file` is gone. A worker of 0.5.0 would ignore the option and connect without a password, so it needs feature level 0.6, except in Valkey, which had it.
+`ConnectorOptions.findSecretVariable` returns the file form of each key, so connectors need no code for it, and Valkey's own reader of `password_file` is gone. My first version missed that a PostgreSQL session kept its password for its probes. After a rotation, every standby would have counted as unreachable until the session ended, and a promotion would have gone unnoticed. Each probe now reads the file. A worker of 0.5.0 would ignore the option and connect without a password, so it needs feature level 0.6, except in Valkey, which had it.
 
 ## Tests
 

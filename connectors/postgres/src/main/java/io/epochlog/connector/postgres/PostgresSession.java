@@ -86,7 +86,7 @@ final class PostgresSession implements SqlSession {
   private final ShardHosts hosts;
   private final String url;
   private StoreIdentity recordedStore = StoreIdentity.UNKNOWN;
-  private Properties credentials = new Properties();
+  private volatile Properties credentials = new Properties();
 
   /** The monitor's thread reads it too. */
   private volatile @Nullable PrimaryServer server;
@@ -141,9 +141,10 @@ final class PostgresSession implements SqlSession {
         socket -> {
           socketGuard.setSocket(socket);
           ConnectionMonitor monitor = ConnectionMonitor.getMonitor(hostUrl, options);
-          monitor.addSocket(socket, client, credentials);
+          monitor.addSocket(socket, client, this::reloadCredentials);
           if (hazards.hasTimedOut().get()) {
-            socket.extendReads(options.timeout(), () -> monitor.isBusy(client, credentials));
+            socket.extendReads(
+                options.timeout(), () -> monitor.isBusy(client, reloadCredentials()));
           }
         };
     Properties properties = PostgresConnections.buildSinkProperties(credentials, options.timeout());
@@ -362,13 +363,23 @@ final class PostgresSession implements SqlSession {
   @Override
   public boolean hasOtherPrimary() {
     PrimaryServer connected = server;
-    return connected != null && hosts.hasOtherPrimary(connected, credentials);
+    return connected != null && hosts.hasOtherPrimary(connected, reloadCredentials());
+  }
+
+  /** A probe opens a new connection, and the password may have changed since this one's login. */
+  private Properties reloadCredentials() {
+    try {
+      credentials = options.loadCredentials();
+    } catch (SinkException _) {
+      // The file is being replaced, or the next connection reports that it is missing.
+    }
+    return credentials;
   }
 
   @Override
   public Optional<ConnectionQuota> readConnectionQuota() throws SQLException {
     return Optional.of(
-        PostgresConnections.readQuota(requireNonNull(server), credentials, isPooled));
+        PostgresConnections.readQuota(requireNonNull(server), reloadCredentials(), isPooled));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.epochlog.connector.postgres;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -53,6 +56,27 @@ final class PostgresFailoverTest extends PostgresFixture {
     assertThat(queryColumn(primary, "SELECT id FROM events")).containsExactly("1");
     primary.executeSql("TRUNCATE events");
     assertThat(createSink(options).isTargetEmpty()).as("a check of the command line").isFalse();
+  }
+
+  @Test
+  void noticesAPromotionAfterThePasswordFileHasChanged(@TempDir Path directory) throws Exception {
+    primary.executeSql(
+        "CREATE ROLE loader LOGIN PASSWORD 'first'; GRANT ALL ON SCHEMA public TO PUBLIC");
+    Path passwordFile = Files.writeString(directory.resolve("password"), "first\n");
+    PostgresServer standby = startStandby();
+    ConnectorOptions options =
+        createOptions(primary.getPort(), standby.getPort())
+            .withOption("user", "loader")
+            .withOption("password_file", passwordFile.toString());
+    SinkConnection connection = openDriver(options, 1).getConnection();
+    primary.executeSql("ALTER ROLE loader PASSWORD 'second'; CREATE TABLE rotated ()");
+    waitUntil(
+        () -> !queryColumn(standby, "SELECT 1 FROM pg_class WHERE relname = 'rotated'").isEmpty());
+    Files.writeString(passwordFile, "second\n");
+
+    standby.promoteStandby();
+
+    waitUntil(() -> connection.readClaimedProgress().isEmpty());
   }
 
   @Test

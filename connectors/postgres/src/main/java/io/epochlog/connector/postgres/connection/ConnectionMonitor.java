@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres.connection;
 
+import java.util.function.Supplier;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.cache.CacheBuilder;
@@ -93,9 +94,10 @@ public final class ConnectionMonitor {
   /**
    * Watches {@code socket} until it is closed.
    *
-   * @param credentials the properties with which the probe logs in
+   * @param credentials gives the properties with which the probe logs in
    */
-  public synchronized void addSocket(TrackedSocket socket, Client client, Properties credentials) {
+  public synchronized void addSocket(
+      TrackedSocket socket, Client client, Supplier<Properties> credentials) {
     entries.add(new Entry(socket, client));
     if (!running) {
       Thread.ofPlatform().daemon().name("postgres-monitor").start(() -> runChecks(credentials));
@@ -140,11 +142,11 @@ public final class ConnectionMonitor {
     };
   }
 
-  private void runChecks(Properties credentials) {
-    Properties properties =
-        PostgresConnections.buildProbeProperties(credentials, PROBE_TIMEOUT_SECONDS);
+  private void runChecks(Supplier<Properties> credentials) {
     while (continueRunning()) {
       if (!listBlockedOperations().isEmpty()) {
+        Properties properties =
+            PostgresConnections.buildProbeProperties(credentials.get(), PROBE_TIMEOUT_SECONDS);
         try (Connection probe = PostgresConnections.openConnection(url, properties)) {
           probeWhileBlocked(probe);
         } catch (SQLException | RuntimeException e) {
