@@ -19,4 +19,6 @@ The writer has seen the same calls in both, so the requirement that makes it ref
 
 **Test.** `UpdatePairingContract`, `UpdateBeforeFilterTest`. The divided update is the expected failure `KafkaSinkTest.writesNoTombstoneForAnUpdateThatACheckpointDivides`.
 
-**Looked at again for 0.6.0,** by reasoning only. Counting both kinds of row tells a key change from a divided update, but only in a writer of all vnodes, and not from a filter that drops the `UPDATE_AFTER`, as `HAVING` does. Holding the row in Flink's state and releasing it after a timeout would refuse nothing, but would delay every key change and filtered update for all sinks of the log, and make a record depend on a time window. Neither was built. Mode `upsert` has the writers' check, for topics whose consumers must never see such a tombstone.
+**One cause was our own.** Flink's operators emit both rows of an update in one call, so an aligned barrier cannot divide them. But our DataStream source emitted one row in each call, and only its SQL form held an `UPDATE_BEFORE` for its successor. In 0.6.0 both do, so a job that copies one log into another divides no update whose rows are adjacent in their vnode. Test: `RecordEmitterTest`. What remains needs an application that stages between the two rows, a source of its own that emits them separately, or unaligned checkpoints.
+
+**Two more options,** by reasoning only. Counting both kinds of row tells a key change from a divided update, but only in a writer of all vnodes, and not from a filter that drops the `UPDATE_AFTER`, as `HAVING` does. Holding the row in Flink's state and releasing it after a timeout would refuse nothing, but would delay every key change and filtered update for all sinks of the log, and make a record depend on a time window. Neither was built. Mode `upsert` has the writers' check, for topics whose consumers must never see such a tombstone.

@@ -1,6 +1,5 @@
 package io.epochlog.connector.flink.source;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
@@ -42,21 +41,23 @@ final class RecordEmitter<T> {
     }
   }
 
-  /** Skips a record that was emitted before the restored checkpoint. */
-  void addRecord(T record, int vnode, long sequence) {
+  /**
+   * Skips a record that was emitted before the restored checkpoint.
+   *
+   * @param isUpdateBefore whether that is the operation of the record's row
+   */
+  void addRecord(T record, int vnode, long sequence, boolean isUpdateBefore) {
     if (sequence < nextSequences[vnode - firstVnode]) {
       return;
     }
-    if (resolver != null) {
-      T held = heldRecordsByVnode.remove(vnode);
-      if (held != null) {
-        emitHeldRecord(held, record);
-      }
-      if (resolver.isUpdateBefore(record)) {
-        heldRecordsByVnode.put(vnode, record);
-        nextSequences[vnode - firstVnode] = sequence;
-        return;
-      }
+    T held = heldRecordsByVnode.isEmpty() ? null : heldRecordsByVnode.remove(vnode);
+    if (held != null) {
+      emitHeldRecord(held, record);
+    }
+    if (resolver == null ? isUpdateBefore : resolver.isUpdateBefore(record)) {
+      heldRecordsByVnode.put(vnode, record);
+      nextSequences[vnode - firstVnode] = sequence;
+      return;
     }
     nextSequences[vnode - firstVnode] = sequence + 1;
     output.accept(record);
@@ -77,7 +78,7 @@ final class RecordEmitter<T> {
   }
 
   private void emitHeldRecord(T held, @Nullable T successor) {
-    T resolved = requireNonNull(resolver).resolveUpdateBefore(held, successor);
+    T resolved = resolver == null ? held : resolver.resolveUpdateBefore(held, successor);
     if (resolved != null) {
       output.accept(resolved);
     }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.flink.source;
 
+import io.epochlog.core.row.Operation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -328,12 +329,14 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
     private final List<@Nullable T> records;
     private final int[] vnodes;
     private final long[] sequences;
+    private final byte[] operationCodes;
     private final Barrier barrier = requireNonNull(reader).getBarrierBeforeRows();
     private int index;
 
     Chunk(RowBatch rows, int fromRow, int toRow) {
       vnodes = Arrays.copyOfRange(rows.getVnodes(), fromRow, toRow);
       sequences = Arrays.copyOfRange(rows.getSequences(), fromRow, toRow);
+      operationCodes = Arrays.copyOfRange(rows.getOperationCodes(), fromRow, toRow);
       records = new ArrayList<>(vnodes.length);
       for (int row = fromRow; row < toRow; row++) {
         records.add(rowReader.readRecord(rows, row));
@@ -345,7 +348,12 @@ final class SubtaskReader<T> implements SourceReader<T, ReadProgress> {
       T record = records.get(index);
       if (record != null) {
         lastBarrier = barrier;
-        requireNonNull(emitter).addRecord(record, vnodes[index], sequences[index]);
+        requireNonNull(emitter)
+            .addRecord(
+                record,
+                vnodes[index],
+                sequences[index],
+                operationCodes[index] == Operation.UPDATE_BEFORE.getCode());
       }
       return ++index == vnodes.length;
     }

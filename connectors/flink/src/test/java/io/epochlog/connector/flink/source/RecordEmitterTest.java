@@ -15,15 +15,15 @@ class RecordEmitterTest {
   @Test
   void checkpointWithinAnUpdateRepeatsBothHalves() {
     RecordEmitter<String> first = createEmitter(List.of());
-    first.addRecord("+a", 0, 0);
-    first.addRecord("-a", 0, 3);
-    first.addRecord("+b", 1, 0);
+    addRecord(first, "+a", 0, 0);
+    addRecord(first, "-a", 0, 3);
+    addRecord(first, "+b", 1, 0);
 
     RecordEmitter<String> second = createEmitter(List.of(first.getProgress("")));
-    second.addRecord("+a", 0, 0);
-    second.addRecord("-a", 0, 3);
-    second.addRecord("+b", 1, 0);
-    second.addRecord("+a", 0, 4);
+    addRecord(second, "+a", 0, 0);
+    addRecord(second, "-a", 0, 3);
+    addRecord(second, "+b", 1, 0);
+    addRecord(second, "+a", 0, 4);
 
     assertThat(records).containsExactly("+a", "+b", "-a", "+a");
   }
@@ -31,12 +31,36 @@ class RecordEmitterTest {
   @Test
   void retractionBeforeAnotherKeyOrABarrierIsEmittedOnceAsADelete() {
     RecordEmitter<String> emitter = createEmitter(List.of());
-    emitter.addRecord("-a", 0, 0);
-    emitter.addRecord("-b", 0, 1);
+    addRecord(emitter, "-a", 0, 0);
+    addRecord(emitter, "-b", 0, 1);
     emitter.endEpoch();
 
     assertThat(records).containsExactly("xa", "xb");
     assertThat(emitter.getProgress("").nextSequences()).containsExactly(2L, 0L);
+  }
+
+  @Test
+  void sourceWithoutAResolverDividesNoUpdateAndChangesNoRecord() {
+    VnodeRange vnodes = new VnodeRange(0, 2);
+    RecordEmitter<String> first = new RecordEmitter<>(records::add, null, vnodes, List.of());
+    addRecord(first, "-a", 0, 0);
+    addRecord(first, "+b", 1, 0);
+    assertThat(records).containsExactly("+b");
+
+    RecordEmitter<String> second =
+        new RecordEmitter<>(records::add, null, vnodes, List.of(first.getProgress("")));
+    addRecord(second, "-a", 0, 0);
+    addRecord(second, "+b", 1, 0);
+    addRecord(second, "+a", 0, 1);
+    addRecord(second, "-b", 1, 1);
+    second.endEpoch();
+
+    assertThat(records).containsExactly("+b", "-a", "+a", "-b");
+  }
+
+  private static void addRecord(
+      RecordEmitter<String> emitter, String record, int vnode, long sequence) {
+    emitter.addRecord(record, vnode, sequence, /* isUpdateBefore= */ record.startsWith("-"));
   }
 
   private RecordEmitter<String> createEmitter(List<ReadProgress> restored) {
