@@ -1,6 +1,5 @@
 package io.epochlog.connector.flink.source;
 
-
 import com.google.common.primitives.Longs;
 import io.epochlog.core.id.VnodeRange;
 import java.util.HashMap;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.flink.source;
 
-import io.epochlog.core.row.Operation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -8,6 +7,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.consumer.Barrier;
 import io.epochlog.client.consumer.LogReader;
 import io.epochlog.client.consumer.ReaderConfig;
+import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import java.time.Duration;
 import java.util.ArrayList;

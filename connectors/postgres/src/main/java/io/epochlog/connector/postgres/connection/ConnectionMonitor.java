@@ -1,6 +1,5 @@
 package io.epochlog.connector.postgres.connection;
 
-import java.util.function.Supplier;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.cache.CacheBuilder;
@@ -20,6 +19,7 @@ import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
