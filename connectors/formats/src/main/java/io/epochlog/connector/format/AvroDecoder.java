@@ -32,8 +32,6 @@ final class AvroDecoder implements PayloadDecoder {
   private final ValueReader root;
   private boolean usesFastPath = true;
 
-  private record FieldReader(@Nullable AvroFastPath fastPath, ValueReader generalReader) {}
-
   private interface ValueReader {
     void readValue(AvroInput input, RowBuilder row) throws IOException;
   }
@@ -166,24 +164,25 @@ final class AvroDecoder implements PayloadDecoder {
                     field ->
                         Stream.concat(Stream.of(field.name()), field.aliases().stream()).toList())
                 .toList());
-    FieldReader[] readers = new FieldReader[fields.size()];
+    ValueReader[] readers = new ValueReader[fields.size()];
+    AvroFieldPlan plan = new AvroFieldPlan(fields.size());
     for (Schema.Field field : fields) {
       FieldTarget target = targets.get(field.pos());
-      ValueReader reader =
+      readers[field.pos()] =
           target == null
               ? createUnknownFieldReader(field, container)
               : createReader(field.schema(), target);
-      AvroFastPath fastPath =
-          target instanceof FieldTarget.Leaf(int column)
-              ? AvroFastPath.createForField(field.schema(), column, writer.getKind(column))
-              : null;
-      readers[field.pos()] = new FieldReader(fastPath, reader);
+      if (target instanceof FieldTarget.Leaf(int column)) {
+        plan.addField(field, column, writer);
+      } else if (target instanceof FieldTarget.Ignored) {
+        plan.addField(field, AvroFieldPlan.IGNORED, writer);
+      }
     }
     return (input, row) -> {
-      for (FieldReader reader : readers) {
-        AvroFastPath fastPath = reader.fastPath();
-        if (fastPath == null || !usesFastPath || !fastPath.tryReadValue(input, row)) {
-          reader.generalReader().readValue(input, row);
+      for (int index = 0; index < readers.length; index++) {
+        index = usesFastPath ? plan.readFields(input, row, index) : index;
+        if (index < readers.length) {
+          readers[index].readValue(input, row);
         }
       }
     };

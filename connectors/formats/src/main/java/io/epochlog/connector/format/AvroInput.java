@@ -25,7 +25,7 @@ final class AvroInput {
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+  static final long CONTINUATION_BITS = 0x8080808080808080L;
   private static final int MAX_INT_BYTES = 5;
   private static final int MAX_LONG_BYTES = 10;
 
@@ -54,21 +54,16 @@ final class AvroInput {
     return data;
   }
 
+  int getEnd() {
+    return end;
+  }
+
   int getPosition() {
     return position;
   }
 
   void setPosition(int newPosition) {
     position = newPosition;
-  }
-
-  /** Moves past the next byte if it is {@code expected}. */
-  boolean takeByte(int expected) {
-    if (position >= end || data[position] != expected) {
-      return false;
-    }
-    position++;
-    return true;
   }
 
   int readInt() throws IOException {
@@ -193,18 +188,28 @@ final class AvroInput {
     return count;
   }
 
+  /** Returns eight bytes in little-endian order. */
+  static long getWord(byte[] bytes, int index) {
+    return (long) LONG_VIEW.get(bytes, index);
+  }
+
+  /** Returns the varint in {@code word}, whose last byte has the lowest of {@code endBits}. */
+  static long joinVarintBits(long word, long endBits) {
+    long bits = word & (endBits ^ (endBits - 1));
+    bits = (bits & 0x007f007f007f007fL) | ((bits & 0x7f007f007f007f00L) >>> 1);
+    bits = (bits & 0x00003fff00003fffL) | ((bits & 0x3fff00003fff0000L) >>> 2);
+    return (bits & 0x0fffffffL) | ((bits >>> 32) << 28);
+  }
+
   /** Decodes up to eight bytes without a branch on their count. */
   private long readVarint(int maxByteCount) throws IOException {
     if (position <= end - Long.BYTES) {
-      long word = (long) LONG_VIEW.get(data, position);
+      long word = getWord(data, position);
       long endBits = ~word & CONTINUATION_BITS;
       int byteCount = (Long.numberOfTrailingZeros(endBits) + 1) >>> 3;
       if (endBits != 0 && byteCount <= maxByteCount) {
         position += byteCount;
-        long bits = word & (endBits ^ (endBits - 1));
-        bits = (bits & 0x007f007f007f007fL) | ((bits & 0x7f007f007f007f00L) >>> 1);
-        bits = (bits & 0x00003fff00003fffL) | ((bits & 0x3fff00003fff0000L) >>> 2);
-        return (bits & 0x0fffffffL) | ((bits >>> 32) << 28);
+        return joinVarintBits(word, endBits);
       }
     }
     return readVarintBytes(maxByteCount);

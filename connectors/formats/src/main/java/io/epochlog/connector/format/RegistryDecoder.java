@@ -25,6 +25,8 @@ final class RegistryDecoder implements PayloadDecoder {
   private final FieldTarget scalarTarget;
   private final ColumnWriter writer;
   private final Map<Integer, PayloadDecoder> decodersById = new HashMap<>();
+  private int lastId;
+  private @Nullable PayloadDecoder lastDecoder;
 
   /** Creates a decoder that gives data to {@code scalarTarget} if its schema has no fields. */
   RegistryDecoder(
@@ -67,6 +69,10 @@ final class RegistryDecoder implements PayloadDecoder {
 
   private PayloadDecoder getDecoder(byte[] data, int start, int end) {
     int id = readSchemaId(data, start, end);
+    return lastDecoder != null && id == lastId ? lastDecoder : selectDecoder(id);
+  }
+
+  private PayloadDecoder selectDecoder(int id) {
     PayloadDecoder decoder = decodersById.get(id);
     if (decoder == null) {
       decoder = createDecoder(id, requireNonNull(registry).getSchema(id));
@@ -75,6 +81,8 @@ final class RegistryDecoder implements PayloadDecoder {
       }
       decodersById.put(id, decoder);
     }
+    lastId = id;
+    lastDecoder = decoder;
     return decoder;
   }
 

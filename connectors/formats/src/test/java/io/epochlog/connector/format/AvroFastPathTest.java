@@ -28,6 +28,9 @@ import org.junit.jupiter.api.Test;
 
 /** Compares Avro's fast path with the general path, and the numbers with the library's. */
 class AvroFastPathTest {
+  /** Stands for a field without a column. */
+  private static final String IGNORED = "int16";
+
   private static final List<String> FIELD_TYPES =
       List.of(
           "'int'",
@@ -35,11 +38,25 @@ class AvroFastPathTest {
           "'float'",
           "'double'",
           "'string'",
+          "'boolean'",
+          "'bytes'",
+          "{'type':'long','logicalType':'timestamp-micros'}",
           "{'type':'int','logicalType':'date'}",
           "{'type':'long','logicalType':'timestamp-millis'}");
   private static final List<String> COLUMN_TYPES =
       List.of(
-          "int8", "int32", "int64", "float32", "float64", "string", "uuid", "timestamp", "json");
+          "int8",
+          "int32",
+          "int64",
+          "float32",
+          "float64",
+          "string",
+          "uuid",
+          "timestamp",
+          "json",
+          "boolean",
+          "bytes",
+          IGNORED);
 
   private final Random random = new Random(1);
 
@@ -87,8 +104,13 @@ class AvroFastPathTest {
   }
 
   private static AvroDecoder createDecoder(Schema schema, String fieldType) {
-    RecordFormat format = RecordFormat.parse(ConnectorOptions.create("kafka", Path.of(".")));
-    String text = "{'type':'record','name':'R','fields':[{'name':'v','type':" + fieldType + "}]}";
+    boolean isIgnored = schema.getColumn(0).type().equals(ColumnType.parse(IGNORED));
+    RecordFormat format =
+        RecordFormat.parse(
+            ConnectorOptions.create("kafka", Path.of(".")).withOption("ignore_fields", "w"));
+    String text =
+        "{'type':'record','name':'R','fields':[{'name':'%s','type':%s}]}"
+            .formatted(isIgnored ? "w" : "v", fieldType);
     return new AvroDecoder(
         new org.apache.avro.Schema.Parser().parse(text.replace('\'', '"')),
         format.getMapping().createTarget(schema, FieldPath.VALUE_ROOT),
@@ -99,7 +121,9 @@ class AvroFastPathTest {
     rows.clear();
     try {
       RowBuilder row = rows.beginRow();
-      decoder.decodePayload(row, Arrays.copyOf(data, data.length + 9), 0, data.length);
+      byte[] padded = Arrays.copyOf(data, data.length + 9);
+      Arrays.fill(padded, data.length, padded.length, (byte) (Arrays.hashCode(data) & 0x83));
+      decoder.decodePayload(row, padded, 0, data.length);
       row.endRow(Operation.INSERT, 0);
     } catch (InputException | InvalidValueException e) {
       return e.toString();
@@ -113,7 +137,8 @@ class AvroFastPathTest {
     if (isUnion) {
       encoder.writeIndex(random.nextInt(3));
     }
-    switch (random.nextInt(6)) {
+    switch (random.nextInt(7)) {
+      case 4 -> encoder.writeBoolean(random.nextBoolean());
       case 0 -> encoder.writeFloat(Float.intBitsToFloat(random.nextInt()));
       case 1 -> encoder.writeDouble(Double.longBitsToDouble(random.nextLong()));
       case 2 -> encoder.writeString(new UUID(random.nextLong(), random.nextLong()).toString());
