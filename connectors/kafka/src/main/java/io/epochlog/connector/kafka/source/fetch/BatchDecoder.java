@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -29,8 +31,13 @@ public final class BatchDecoder implements AutoCloseable {
   public static final int MAX_RECORD_BYTES = JsonObjectParser.MAX_TEXT_BYTES + (1 << 20);
 
   private static final int CHUNK_BYTES = 256 << 10;
-  private static final int ASSUMED_COMPRESSION_RATIO = 16;
-  private static final byte[] NO_DATA = new byte[0];
+  private static final ByteBuffer NO_DATA = ByteBuffer.allocate(0);
+
+  /**
+   * Buffers in which the decoders of this process assemble a chunk before they copy it. A new one
+   * for each response was more garbage than the records.
+   */
+  private static final Queue<ByteBuffer> IDLE_BUFFERS = new ArrayBlockingQueue<>(8);
 
   private final int partition;
   private final Iterator<? extends RecordBatch> batches;
@@ -59,7 +66,7 @@ public final class BatchDecoder implements AutoCloseable {
   private @Nullable RecordStream records;
   private boolean hasHeader;
   private List<RecordChunk.Entry> entries = new ArrayList<>();
-  private byte[] data = NO_DATA;
+  private ByteBuffer data = NO_DATA;
   private int dataBytes;
   private int largestRecordBytes;
   private int blockBytes;
@@ -93,8 +100,7 @@ public final class BatchDecoder implements AutoCloseable {
     partition = fetched.partitionIndex();
     batches = FetchResponse.recordsOrFail(fetched).batches().iterator();
     transactions = new AbortedTransactions(fetched, options.outcomes());
-    long estimatedBytes = (long) ASSUMED_COMPRESSION_RATIO * FetchResponse.recordsSize(fetched);
-    chunkBytes = Math.clamp(estimatedBytes, 1, Math.min(CHUNK_BYTES, recordLimitBytes));
+    chunkBytes = Math.min(CHUNK_BYTES, recordLimitBytes);
     position = start;
     nextOffset = start.offset();
   }
@@ -142,12 +148,17 @@ public final class BatchDecoder implements AutoCloseable {
     finished |= stopCause != null;
     RecordChunk chunk =
         new RecordChunk(
-            start, entries, Arrays.copyOf(data, dataBytes), getPosition(), storedBytesPerOffset);
+            start,
+            entries,
+            Arrays.copyOf(data.array(), dataBytes),
+            getPosition(),
+            storedBytesPerOffset);
     entries = new ArrayList<>();
     dataBytes = 0;
-    if (data.length > chunkBytes) {
-      data = NO_DATA;
+    if (data.capacity() == CHUNK_BYTES) {
+      IDLE_BUFFERS.offer(data);
     }
+    data = NO_DATA;
     return chunk;
   }
 
@@ -232,8 +243,9 @@ public final class BatchDecoder implements AutoCloseable {
     if (finished || (!entries.isEmpty() && usedBytes + recordBytes > chunkBytes)) {
       return false;
     }
-    if (entries.isEmpty() && data.length < Math.max(chunkBytes, recordBytes)) {
-      data = new byte[Math.max(chunkBytes, recordBytes)];
+    if (entries.isEmpty()) {
+      ByteBuffer idle = recordBytes <= CHUNK_BYTES ? IDLE_BUFFERS.poll() : null;
+      data = idle != null ? idle : ByteBuffer.allocate(Math.max(CHUNK_BYTES, recordBytes));
     }
     entries.add(
         omitted
@@ -253,7 +265,7 @@ public final class BatchDecoder implements AutoCloseable {
   }
 
   private RecordChunk.Entry readEntry(RecordStream record) throws IOException {
-    ByteBuffer fields = record.readFields(data, dataBytes);
+    ByteBuffer fields = data.limit(record.readFields(data.array(), dataBytes)).position(dataBytes);
     int keyLength = ByteUtils.readVarint(fields);
     int keyStart = fields.position();
     int valueLength = ByteUtils.readVarint(fields.position(keyStart + Math.max(0, keyLength)));

@@ -1,10 +1,10 @@
 package io.epochlog.connector.kafka.source.fetch;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.io.CountingInputStream;
 import com.google.common.primitives.Ints;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.compress.Compression;
@@ -27,18 +27,39 @@ final class RecordStream implements AutoCloseable {
 
   private static final int FRAMED_HEADER_BYTES = 16;
 
+  private static final int WINDOW_BYTES = 8 << 10;
+
+  /** A record's length, attributes, timestamp and offset take at most this many bytes. */
+  private static final int MAX_HEADER_BYTES = 21;
+
   private final DefaultRecordBatch batch;
-  private final CountingInputStream input;
+  private final BufferSupplier buffers;
+  private final InputStream input;
+  private final long baseOffset;
+  private final long baseMillis;
+  private final boolean hasAppendTime;
+
+  /** The next decompressed bytes, so that a record's header takes no call to {@link #input}. */
+  private final ByteBuffer window;
+
   private int remainingCount;
-  private long recordEnd;
   private int recordBytes;
+
+  /** The unread bytes of the present record. */
+  private int fieldBytes;
+
   private long offset;
   private long timestampMillis;
 
   RecordStream(RecordBatch batch, BufferSupplier buffers) {
     this.batch = batch instanceof DefaultRecordBatch current ? current : convertLegacyBatch(batch);
-    input = new CountingInputStream(this.batch.recordInputStream(buffers));
+    this.buffers = buffers;
+    input = this.batch.recordInputStream(buffers);
+    window = buffers.get(WINDOW_BYTES).limit(0);
     remainingCount = this.batch.countOrNull();
+    baseOffset = this.batch.baseOffset();
+    baseMillis = this.batch.baseTimestamp();
+    hasAppendTime = this.batch.timestampType() == TimestampType.LOG_APPEND_TIME;
   }
 
   /**
@@ -83,18 +104,27 @@ final class RecordStream implements AutoCloseable {
       return false;
     }
     remainingCount--;
-    input.skipNBytes(recordEnd - input.getCount());
-    recordBytes = ByteUtils.readVarint(input);
-    recordEnd = input.getCount() + recordBytes;
-    if (input.read() < 0) {
-      throw new EOFException("the record has no attributes");
+    if (fieldBytes > 0) {
+      int skippedBytes = Math.min(fieldBytes, window.remaining());
+      window.position(window.position() + skippedBytes);
+      input.skipNBytes(fieldBytes - skippedBytes);
     }
-    long createdMillis = batch.baseTimestamp() + ByteUtils.readVarlong(input);
-    timestampMillis =
-        batch.timestampType() == TimestampType.LOG_APPEND_TIME
-            ? batch.maxTimestamp()
-            : createdMillis;
-    offset = batch.baseOffset() + ByteUtils.readVarint(input);
+    if (window.remaining() < MAX_HEADER_BYTES) {
+      window.compact();
+      int count = input.readNBytes(window.array(), window.position(), window.remaining());
+      window.position(window.position() + count).flip();
+    }
+    recordBytes = ByteUtils.readVarint(window);
+    int headerStart = window.position();
+    // The attributes are unused.
+    window.get();
+    long createdMillis = baseMillis + ByteUtils.readVarlong(window);
+    timestampMillis = hasAppendTime ? batch.maxTimestamp() : createdMillis;
+    offset = baseOffset + ByteUtils.readVarint(window);
+    fieldBytes = recordBytes - (window.position() - headerStart);
+    if (recordBytes < 0 || fieldBytes < 0) {
+      throw new EOFException("the header exceeds its record");
+    }
     return true;
   }
 
@@ -112,19 +142,22 @@ final class RecordStream implements AutoCloseable {
   }
 
   /**
-   * Copies the key, the value and the headers to {@code data} at {@code start}, and returns them.
+   * Copies the key, the value and the headers to {@code data}, and returns the index of their end.
    */
-  ByteBuffer readFields(byte[] data, int start) throws IOException {
-    int length = (int) (recordEnd - input.getCount());
-    if (length < 0) {
-      throw new EOFException("the header exceeds its record");
+  int readFields(byte[] data, int start) throws IOException {
+    int end = start + fieldBytes;
+    int copiedBytes = Math.min(fieldBytes, window.remaining());
+    window.get(data, start, copiedBytes);
+    if (copiedBytes < fieldBytes) {
+      ByteStreams.readFully(input, data, start + copiedBytes, fieldBytes - copiedBytes);
     }
-    ByteStreams.readFully(input, data, start, length);
-    return ByteBuffer.wrap(data, start, length);
+    fieldBytes = 0;
+    return end;
   }
 
   @Override
   public void close() {
+    buffers.release(window);
     try {
       input.close();
     } catch (IOException e) {
