@@ -25,6 +25,9 @@ final class KeyEncodings {
   /** The key columns whose encodings fit a mask. */
   static final int MAX_COLUMN_COUNT = Long.SIZE / COUNT_PER_COLUMN;
 
+  private static final int UUID_LENGTH = 36;
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+
   private KeyEncodings() {}
 
   static List<byte[]> encodeValue(ColumnVector column, int row) {
@@ -74,8 +77,10 @@ final class KeyEncodings {
   static long matchPlainText(ColumnVector column, int row, byte[] data, int start, int end) {
     Kind kind = column.getDefinition().type().kind();
     if (kind == Kind.UUID) {
-      byte[] text = column.getUuid(row).toString().getBytes(StandardCharsets.ISO_8859_1);
-      return Arrays.equals(data, start, end, text, 0, text.length) ? 1 : 0;
+      return isUuidText(
+              column.getLongVector(0)[row], column.getLongVector(1)[row], data, start, end)
+          ? 1
+          : 0;
     }
     if (kind == Kind.STRING) {
       int offset = column.getOffsets()[row];
@@ -118,5 +123,28 @@ final class KeyEncodings {
 
   private static byte[] encodeText(Object value) {
     return value.toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns whether the bytes are what {@link java.util.UUID#toString} gives for those bits. */
+  private static boolean isUuidText(long highBits, long lowBits, byte[] data, int start, int end) {
+    return end - start == UUID_LENGTH
+        && data[start + 8] == '-'
+        && data[start + 13] == '-'
+        && data[start + 18] == '-'
+        && data[start + 23] == '-'
+        && isHexText(highBits >>> 32, data, start, 8)
+        && isHexText(highBits >>> 16, data, start + 9, 4)
+        && isHexText(highBits, data, start + 14, 4)
+        && isHexText(lowBits >>> 48, data, start + 19, 4)
+        && isHexText(lowBits, data, start + 24, 12);
+  }
+
+  private static boolean isHexText(long bits, byte[] data, int start, int digitCount) {
+    int difference = 0;
+    for (int index = 0; index < digitCount; index++) {
+      int digit = (int) (bits >>> (4 * (digitCount - 1 - index))) & 0xf;
+      difference |= data[start + index] ^ HEX_DIGITS[digit];
+    }
+    return difference == 0;
   }
 }

@@ -15,11 +15,15 @@ import java.util.Set;
 /** Compares records with {@link PlacementRules}. Not thread-safe. */
 public final class PlacementMatcher {
   private static final Partitioner[] PARTITIONERS = Partitioner.values();
+  private static final int MAX_KEY_BUFFER_BYTES = 1024;
 
   private final KeyLayoutReader layouts;
   private final int[] integerKeyColumns;
   private final int partitionCount;
   private final List<Long> formerEndOffsets;
+
+  /** Kafka's hash takes a whole array, and most keys have the length of the previous one. */
+  private byte[] keyBuffer = new byte[0];
 
   /** Creates a matcher for the partition count of {@code options}. */
   public PlacementMatcher(Schema schema, KafkaOptions options) {
@@ -75,8 +79,10 @@ public final class PlacementMatcher {
   }
 
   private int matchPartitioners(int candidateMask, SourceRecord record) {
-    int start = record.getKeyStart();
-    byte[] key = Arrays.copyOfRange(record.getData(), start, start + record.getKeyLength());
+    int length = record.getKeyLength();
+    byte[] key = keyBuffer.length == length ? keyBuffer : new byte[length];
+    keyBuffer = length <= MAX_KEY_BUFFER_BYTES ? key : keyBuffer;
+    System.arraycopy(record.getData(), record.getKeyStart(), key, 0, length);
     int mask = 0;
     for (int index = 0; index < PARTITIONERS.length; index++) {
       if ((candidateMask & (1 << index)) != 0
