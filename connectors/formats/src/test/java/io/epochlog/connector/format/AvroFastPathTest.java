@@ -65,7 +65,8 @@ class AvroFastPathTest {
     int acceptedCount = 0;
     for (String fieldType : FIELD_TYPES) {
       for (String columnType : COLUMN_TYPES) {
-        for (String form : List.of("T", "['null',T]", "['bytes','null',T]")) {
+        String other = fieldType.equals("'bytes'") ? "'string'" : "'bytes'";
+        for (String form : List.of("T", "['null',T]", "[" + other + ",'null',T]")) {
           Schema schema =
               new Schema(List.of(new Column("v", ColumnType.parse(columnType))), List.of());
           AvroDecoder decoder = createDecoder(schema, form.replace("T", fieldType));
