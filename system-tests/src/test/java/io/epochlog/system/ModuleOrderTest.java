@@ -69,6 +69,11 @@ class ModuleOrderTest {
   }
 
   @Test
+  void kafkaPackagesHaveNoDependencyCycle() {
+    slices().matching("io.epochlog.connector.kafka.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
   void onlyTheStateMachineCallsItsInternalMembers() {
     noClasses()
         .that()

@@ -2,7 +2,6 @@ package io.epochlog.connector.kafka.common;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Sets;
-import io.epochlog.connector.kafka.source.KafkaOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -16,15 +15,6 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /** Describes the failures of Kafka's clients, without their secrets. */
 public final class KafkaErrors {
   private KafkaErrors() {}
-
-  public static String describeFailure(KafkaOptions options, Throwable failure) {
-    return "cannot read topic %s at %s: %s"
-        .formatted(options.topic(), options.client().servers(), describeCause(options, failure));
-  }
-
-  public static String describeCause(KafkaOptions options, Throwable failure) {
-    return describeCause(options.timeout(), failure);
-  }
 
   public static String describeCause(Duration timeout, Throwable failure) {
     for (Throwable cause : Throwables.getCausalChain(failure)) {

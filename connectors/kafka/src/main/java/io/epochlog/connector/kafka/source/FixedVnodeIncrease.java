@@ -5,6 +5,10 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.connector.kafka.source.keyorder.UnconfirmedKeys;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import io.epochlog.core.feature.FeatureLevel;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,9 +27,6 @@ import org.slf4j.LoggerFactory;
  * may follow either count, before it starts the added one. No order barrier is needed.
  */
 record FixedVnodeIncrease(SourceState current, KafkaOptions stored, KafkaOptions options) {
-  static final String REPLACEMENT_ADVICE =
-      "replace it first with a SQL sink of one shard, using sink add --replace";
-
   private static final Logger NOTICES = LoggerFactory.getLogger(SourceFactory.NOTICE_LOGGER);
 
   /** Returns whether a sink needs such an increase, and a multiple of the count would be one. */
@@ -61,7 +62,7 @@ record FixedVnodeIncrease(SourceState current, KafkaOptions stored, KafkaOptions
                   formerCount,
                   partitionCount,
                   Math.ceilDiv(partitionCount, formerCount) * formerCount,
-                  REPLACEMENT_ADVICE));
+                  TopicGuard.REPLACEMENT_ADVICE));
     }
     List<Long> formerEnds =
         TopicAdmin.runQuery(options, admin -> admin.fetchHighWatermarks(formerCount));

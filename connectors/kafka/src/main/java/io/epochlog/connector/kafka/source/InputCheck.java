@@ -3,12 +3,17 @@ package io.epochlog.connector.kafka.source;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import io.epochlog.connector.kafka.source.keyorder.OvertakenKeys;
 import io.epochlog.connector.kafka.source.keyorder.OvertakenKeys.TopicUpdate;
-import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import io.epochlog.connector.kafka.source.keyorder.PlacementSample;
 import io.epochlog.connector.kafka.source.keyorder.SharedKeys;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PlacementRules;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicBaseline;
+import io.epochlog.connector.kafka.source.topic.TopicChangeException;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.TopicState;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.List;
@@ -41,7 +46,7 @@ record InputCheck(List<KafkaOptions> topics, Schema schema, Set<InputRequirement
         throw new InvalidOptionException(
             KafkaOptions.PARTITIONS,
             "keys would move between splits, which a sharded or plug-in sink cannot follow; "
-                + FixedVnodeIncrease.REPLACEMENT_ADVICE);
+                + TopicGuard.REPLACEMENT_ADVICE);
       }
     }
     omitRetiredTopics().checkMetadata();

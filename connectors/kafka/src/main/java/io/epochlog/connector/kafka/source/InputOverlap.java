@@ -1,6 +1,8 @@
 package io.epochlog.connector.kafka.source;
 
 import io.epochlog.client.connector.SourceState;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;

@@ -16,6 +16,9 @@ import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
 import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.keyorder.TopicKeys;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicSet;
+import io.epochlog.connector.kafka.source.topic.TopicState;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
@@ -205,7 +208,7 @@ final class KafkaSource implements CheckpointReadingSource, PrefetchingSource, S
     prefixInterval = interval;
   }
 
-  /** Returns the split that stores the {@link OrderedPrefix}, if an update may need that. */
+  /** Returns the split that stores the {@code OrderedPrefix}, if an update may need that. */
   private Optional<String> findPrefixSplitId() {
     return inputCheck.comparesKeysAtBarrier()
         ? inputCheck.topics().stream()

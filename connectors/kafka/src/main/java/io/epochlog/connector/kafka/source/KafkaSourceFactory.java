@@ -12,10 +12,18 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.connector.format.RecordFormat;
-import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
 import io.epochlog.connector.kafka.source.deadletter.DeadLetterPublisher;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.connector.kafka.source.gap.BaselineMeter;
 import io.epochlog.connector.kafka.source.keyorder.OvertakenKeys;
+import io.epochlog.connector.kafka.source.topic.DeadLetterOptions;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.OrderedPrefix;
+import io.epochlog.connector.kafka.source.topic.PartitionHistory;
+import io.epochlog.connector.kafka.source.topic.SkippedRecords;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.TopicSet;
+import io.epochlog.connector.kafka.source.topic.TopicState;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -95,7 +103,7 @@ public final class KafkaSourceFactory implements SourceFactory {
             resolved =
                 resolved.withOption(TopicState.END_OFFSETS, TopicState.formatNumbers(offsets));
           }
-          return TopicBaseline.measureTopic(resolved, admin);
+          return BaselineMeter.measureTopic(resolved, admin);
         });
   }
 

@@ -2,6 +2,12 @@ package io.epochlog.connector.kafka.source;
 
 import io.epochlog.client.connector.CheckpointReader;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.OrderedPrefix;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicSet;
+import io.epochlog.connector.kafka.source.topic.TopicState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source;
 
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
 import java.io.IOException;

@@ -4,6 +4,8 @@ import io.epochlog.connector.format.DecoderUnavailableException;
 import io.epochlog.connector.format.FieldHistory;
 import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.fetch.RecordConverter;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.core.id.VnodeRange;

@@ -2,7 +2,12 @@ package io.epochlog.connector.kafka.source;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Split;
-import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionHistory;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.PlacementClaim;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.EnumSet;

@@ -18,9 +18,13 @@ import io.epochlog.connector.kafka.source.fetch.Fetcher;
 import io.epochlog.connector.kafka.source.gap.RecordKeyCheck;
 import io.epochlog.connector.kafka.source.keyorder.CheckpointedClaims;
 import io.epochlog.connector.kafka.source.keyorder.PlacementCheck;
-import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
 import io.epochlog.connector.kafka.source.keyorder.PlacementMatcher;
-import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.PlacementClaim;
+import io.epochlog.connector.kafka.source.topic.PlacementRules;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
@@ -243,7 +247,7 @@ final class TopicSource {
         .toList();
   }
 
-  /** The monitors of all jobs share the small pool of {@link TopicScan}. */
+  /** The monitors of all jobs share the small pool of {@code TopicScan}. */
   private static ConnectorOptions limitFetches(ConnectorOptions options, int bytesPerPartition) {
     return options
         .withOption("buffer_size", "1MiB")

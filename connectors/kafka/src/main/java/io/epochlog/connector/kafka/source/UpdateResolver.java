@@ -7,9 +7,15 @@ import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.gap.BaselineMeter;
 import io.epochlog.connector.kafka.source.gap.GapRangeSplitter;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.SkippedRecords;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicBaseline;
+import io.epochlog.connector.kafka.source.topic.TopicState;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -170,7 +176,7 @@ final class UpdateResolver {
     int partitionCount = topic.partitions().size();
     // A truncated or new log has other records at the offsets that job skip named.
     ConnectorOptions accepted =
-        TopicBaseline.acceptLoss(updated, admin, partitionCount)
+        BaselineMeter.acceptLoss(updated, admin, partitionCount)
             .withOption(SkippedRecords.KEY)
             .withOption(TopicState.HISTORY_END_OFFSETS);
     if (topic.topicId().toString().equals(stored.state().topicId())) {
@@ -187,7 +193,7 @@ final class UpdateResolver {
           "the new topic has %d partitions, and the job has %d; add partitions to the topic, or submit a second job for it"
               .formatted(partitionCount, current.splits().size()));
     }
-    return TopicBaseline.measureEnds(accepted, admin, partitionCount)
+    return BaselineMeter.measureEnds(accepted, admin, partitionCount)
         .withOption(SourceFactory.ORDER_BARRIER_KEY)
         .withOption(TopicState.FORMER_END_OFFSETS)
         .withOption(TopicState.TOPIC_ID, topic.topicId().toString())

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
-import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
+import io.epochlog.connector.kafka.source.topic.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TombstoneHorizon;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;

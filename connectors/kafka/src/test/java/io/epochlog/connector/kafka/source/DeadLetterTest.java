@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;

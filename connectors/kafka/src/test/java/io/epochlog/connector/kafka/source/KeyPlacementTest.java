@@ -15,6 +15,7 @@ import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.kafka.source.keyorder.HistoryEnd;
 import io.epochlog.connector.kafka.source.keyorder.MisplacedKeys;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;

@@ -12,6 +12,8 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.KafkaCluster;

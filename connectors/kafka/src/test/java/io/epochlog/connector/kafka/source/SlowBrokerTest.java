@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochlog.client.connector.InputRequirement;
+import io.epochlog.connector.kafka.source.topic.PartitionHistory;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.testing.BlackHoleProxy;
 import io.epochlog.testing.KafkaCluster;

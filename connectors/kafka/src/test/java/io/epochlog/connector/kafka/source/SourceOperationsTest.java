@@ -9,7 +9,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitProgress;
-import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
+import io.epochlog.connector.kafka.source.topic.DeadLetterOptions;
 import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;

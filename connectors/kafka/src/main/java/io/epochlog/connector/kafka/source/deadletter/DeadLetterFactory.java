@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
 import com.google.common.base.Ascii;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.RecordConverter;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.fetch.RecordConverter;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;

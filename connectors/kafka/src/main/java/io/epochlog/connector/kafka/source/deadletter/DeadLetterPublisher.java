@@ -8,11 +8,10 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.Split;
 import io.epochlog.connector.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.common.KafkaErrors;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
-import io.epochlog.connector.kafka.source.TopicScan;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.fetch.TopicScan;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.time.Duration;
@@ -106,7 +105,7 @@ public final class DeadLetterPublisher {
         checkNoLetterIsLost(pending);
       }
     } catch (KafkaException | CompletionException e) {
-      throw new IOException(KafkaErrors.describeCause(options, e));
+      throw new IOException(options.describeCause(e));
     }
   }
 

@@ -1,11 +1,11 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
 import com.google.common.collect.Lists;
-import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.connector.kafka.common.TransactionMarkers;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
-import io.epochlog.connector.kafka.source.TopicScan;
+import io.epochlog.connector.kafka.source.fetch.TopicScan;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -151,7 +151,7 @@ record LetterMarkerRepair(KafkaOptions source, KafkaOptions letterTopic) {
       }
     } catch (ExecutionException e) {
       if (!(e.getCause() instanceof AuthorizationException)) {
-        throw new IOException(KafkaErrors.describeFailure(letterTopic, e));
+        throw new IOException(letterTopic.describeFailure(e));
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

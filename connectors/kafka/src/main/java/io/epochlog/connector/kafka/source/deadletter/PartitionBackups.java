@@ -2,9 +2,8 @@ package io.epochlog.connector.kafka.source.deadletter;
 
 import com.google.common.base.Throwables;
 import io.epochlog.connector.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.common.KafkaErrors;
-import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -104,6 +103,6 @@ public final class PartitionBackups {
 
   private String describeFailure(Throwable failure) {
     return "its dead letter waits for topic %s: %s"
-        .formatted(options.deadLetters().topic(), KafkaErrors.describeCause(options, failure));
+        .formatted(options.deadLetters().topic(), options.describeCause(failure));
   }
 }

@@ -7,10 +7,10 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.Split;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.format.DecoderUnavailableException;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionHistory;
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionHistory;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import io.epochlog.connector.text.InputException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * dead letters. Confined to the partition's reader.
  */
 public final class PendingDeadLetters {
-  private static final byte FORMAT_VERSION = 3;
-  private static final int HEADER_BYTES = 2;
   private static final int MAX_RANGE_BYTES = 20;
 
   /** These bound what a topic adds to a checkpoint, at two or three bytes for each range. */
@@ -56,25 +54,20 @@ public final class PendingDeadLetters {
             MAX_RANGES_PER_PARTITION);
   }
 
-  /** Returns the part of a split's offset that is a {@link PartitionPosition}. */
-  public static ByteString getPositionBytes(ByteString offset) {
-    ByteString encoded = PartitionHistory.removePrefix(offset);
-    return encoded.byteAt(0) == FORMAT_VERSION
-        ? encoded.substring(HEADER_BYTES, HEADER_BYTES + encoded.byteAt(1))
-        : encoded;
-  }
-
   /** Returns half-open ranges. Offsets in a topic that was deleted do not count. */
   static RangeSet<Long> decodeOffsets(KafkaOptions options, Split split) {
     RangeSet<Long> decoded = TreeRangeSet.create();
     ByteString encoded = PartitionHistory.removePrefix(split.offset());
     if (encoded.isEmpty()
-        || encoded.byteAt(0) != FORMAT_VERSION
-        || PartitionPosition.decode(getPositionBytes(encoded)).lossCount()
+        || encoded.byteAt(0) != PartitionHistory.DEAD_LETTERS_VERSION
+        || PartitionPosition.decode(PartitionHistory.getPositionBytes(encoded)).lossCount()
             < options.state().baseline().recreationLossCount()) {
       return decoded;
     }
-    ByteBuffer ranges = encoded.substring(HEADER_BYTES + encoded.byteAt(1)).asReadOnlyByteBuffer();
+    ByteBuffer ranges =
+        encoded
+            .substring(PartitionHistory.DEAD_LETTERS_HEADER_BYTES + encoded.byteAt(1))
+            .asReadOnlyByteBuffer();
     long end = 0;
     while (ranges.hasRemaining()) {
       long start = end + ByteUtils.readVarlong(ranges);
@@ -92,8 +85,11 @@ public final class PendingDeadLetters {
     }
     ByteBuffer encoded =
         ByteBuffer.allocate(
-            HEADER_BYTES + positionBytes.size() + MAX_RANGE_BYTES * offsets.asRanges().size());
-    positionBytes.copyTo(encoded.put(FORMAT_VERSION).put((byte) positionBytes.size()));
+            PartitionHistory.DEAD_LETTERS_HEADER_BYTES
+                + positionBytes.size()
+                + MAX_RANGE_BYTES * offsets.asRanges().size());
+    positionBytes.copyTo(
+        encoded.put(PartitionHistory.DEAD_LETTERS_VERSION).put((byte) positionBytes.size()));
     long end = 0;
     for (Range<Long> range : offsets.asRanges()) {
       ByteUtils.writeVarlong(range.lowerEndpoint() - end, encoded);

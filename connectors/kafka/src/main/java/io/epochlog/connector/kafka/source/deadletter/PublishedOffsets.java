@@ -1,8 +1,8 @@
 package io.epochlog.connector.kafka.source.deadletter;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;

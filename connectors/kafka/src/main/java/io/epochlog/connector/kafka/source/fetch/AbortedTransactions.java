@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import io.epochlog.connector.kafka.source.topic.TransactionOutcomes;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.PriorityQueue;

@@ -1,7 +1,9 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TransactionOutcomes;
 import io.epochlog.connector.text.JsonObjectParser;
 import java.io.EOFException;
 import java.io.IOException;

@@ -1,7 +1,9 @@
 package io.epochlog.connector.kafka.source.fetch;
 
 import io.epochlog.client.connector.SplitError;
-import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TransactionOutcomes;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;

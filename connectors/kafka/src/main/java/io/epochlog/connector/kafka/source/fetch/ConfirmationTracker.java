@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;

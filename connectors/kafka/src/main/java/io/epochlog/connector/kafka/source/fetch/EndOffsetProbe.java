@@ -1,7 +1,7 @@
 package io.epochlog.connector.kafka.source.fetch;
 
 import com.google.common.math.LongMath;
-import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

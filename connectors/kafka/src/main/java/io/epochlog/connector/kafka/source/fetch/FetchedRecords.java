@@ -1,7 +1,7 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
-import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
+import io.epochlog.connector.kafka.source.topic.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.TombstoneHorizon;
 import java.time.Duration;
 import java.util.SequencedMap;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;

@@ -4,11 +4,11 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.MemoryAccount;
 import io.epochlog.client.connector.PrefetchingSource;
 import io.epochlog.client.connector.SplitError;
-import io.epochlog.connector.kafka.common.KafkaErrors;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.TopicChangeException;
-import io.epochlog.connector.kafka.source.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicChangeException;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -229,8 +229,7 @@ public final class Fetcher {
         // Even an Error must reach the status, or the partitions would stop without a reason.
         SplitError error =
             new SplitError(
-                KafkaErrors.describeFailure(options, failure),
-                failure instanceof TopicChangeException);
+                options.describeFailure(failure), failure instanceof TopicChangeException);
         if (!error.equals(previousError)) {
           LOG.warn("{}", error.message());
         }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

@@ -1,5 +1,7 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.TransactionOutcomes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,7 +1,7 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
+import io.epochlog.connector.kafka.source.topic.TombstoneHorizon;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;

@@ -1,11 +1,11 @@
 package io.epochlog.connector.kafka.source.fetch;
 
 import io.epochlog.client.connector.SplitError;
-import io.epochlog.connector.kafka.common.KafkaErrors;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.TopicAdmin;
-import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TombstoneHorizon;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -220,7 +220,7 @@ final class PartitionCursor {
       answerNanos = nowNanos;
     } else if (nowNanos - answerNanos > timeout.toNanos()) {
       answerNanos = nowNanos;
-      String failure = KafkaErrors.describeFailure(options, new TimeoutException());
+      String failure = options.describeFailure(new TimeoutException());
       queue.setError(
           new SplitError(
               "partition " + getPartition() + ": " + failure, /* inputRejected= */ false));

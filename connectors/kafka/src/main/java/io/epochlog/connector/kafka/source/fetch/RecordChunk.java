@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka.source.fetch;
 
-import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

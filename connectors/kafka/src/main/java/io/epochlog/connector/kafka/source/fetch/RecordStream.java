@@ -111,7 +111,9 @@ final class RecordStream implements AutoCloseable {
     }
     if (window.remaining() < MAX_HEADER_BYTES) {
       window.compact();
-      int count = input.readNBytes(window.array(), window.position(), window.remaining());
+      int count =
+          input.readNBytes(
+              window.array(), window.arrayOffset() + window.position(), window.remaining());
       window.position(window.position() + count).flip();
     }
     recordBytes = ByteUtils.readVarint(window);

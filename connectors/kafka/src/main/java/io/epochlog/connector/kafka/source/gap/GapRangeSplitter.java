@@ -2,10 +2,12 @@ package io.epochlog.connector.kafka.source.gap;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Split;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.TopicScan;
-import io.epochlog.connector.kafka.source.gap.InitialGaps.GapRange;
+import io.epochlog.connector.kafka.source.fetch.TopicScan;
+import io.epochlog.connector.kafka.source.topic.InitialGaps;
+import io.epochlog.connector.kafka.source.topic.InitialGaps.GapRange;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicBaseline;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -2,8 +2,9 @@ package io.epochlog.connector.kafka.source.gap;
 
 import io.epochlog.connector.format.RecordDecoder;
 import io.epochlog.connector.format.SourceRecord;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicBaseline;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.KeyHasher;

@@ -1,4 +1,4 @@
-/** Decides whether a job may pass offsets whose records Kafka has removed. */
+/** Measures and checks the offsets whose records Kafka has removed. */
 @NullMarked
 package io.epochlog.connector.kafka.source.gap;
 

@@ -1,7 +1,9 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
 import io.epochlog.client.connector.CheckpointReader;
-import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PlacementClaim;
+import io.epochlog.connector.kafka.source.topic.PlacementRules;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
 import io.epochlog.connector.format.SourceRecord;
+import io.epochlog.connector.kafka.source.topic.Partitioner;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 

@@ -1,6 +1,6 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.connector.kafka.source.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.schema.Schema;
 import java.util.HashMap;

@@ -2,9 +2,11 @@ package io.epochlog.connector.kafka.source.keyorder;
 
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.SourceState;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.PlacementClaim;
+import io.epochlog.connector.kafka.source.topic.PlacementRules;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import io.epochlog.core.row.RowBatch;
 import java.io.IOException;
 import java.util.HashSet;

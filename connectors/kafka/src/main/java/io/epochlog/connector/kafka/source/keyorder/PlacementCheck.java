@@ -2,6 +2,8 @@ package io.epochlog.connector.kafka.source.keyorder;
 
 import io.epochlog.connector.format.DecoderUnavailableException;
 import io.epochlog.connector.format.SourceRecord;
+import io.epochlog.connector.kafka.source.topic.PlacementClaim;
+import io.epochlog.connector.kafka.source.topic.PlacementRules;
 import io.epochlog.core.row.RowBatch;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;

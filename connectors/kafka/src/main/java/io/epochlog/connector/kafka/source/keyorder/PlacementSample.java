@@ -1,8 +1,9 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
 import io.epochlog.connector.format.SourceRecord;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PlacementRules;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;

@@ -1,8 +1,8 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
 import io.epochlog.client.connector.SharedKeyFinder;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.epochlog.connector.kafka.source.keyorder;
 
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
-import io.epochlog.connector.kafka.source.TopicScan;
-import io.epochlog.connector.kafka.source.TopicState;
+import io.epochlog.connector.kafka.source.fetch.TopicScan;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicAdmin;
+import io.epochlog.connector.kafka.source.topic.TopicState;
 import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.schema.Schema;
 import java.io.IOException;

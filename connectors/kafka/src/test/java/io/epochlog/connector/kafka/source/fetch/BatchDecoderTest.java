@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -3,11 +3,12 @@ package io.epochlog.connector.kafka.source.fetch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
-import io.epochlog.connector.kafka.source.TopicGuard;
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.GapPolicy;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.OpenTransaction;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import io.epochlog.testing.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.MemoryAccount;
-import io.epochlog.connector.kafka.source.KafkaOptions;
 import io.epochlog.connector.kafka.source.SourceSetup;
-import io.epochlog.connector.kafka.source.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import io.epochlog.testing.ExpectedFailure;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

@@ -2,10 +2,10 @@ package io.epochlog.connector.kafka.source.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
-import io.epochlog.connector.kafka.source.TopicGuard;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.apache.kafka.common.TopicPartition;

@@ -1,8 +1,6 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.connector.kafka.source.gap.CleanupConfig;
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
 import io.epochlog.core.schema.Schema;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -21,6 +19,10 @@ public record TopicGuard(
     Set<InputRequirement> requirements,
     boolean takesKeyFromRecordKey,
     boolean hasTopicInKey) {
+  /** For a sharded or plug-in sink that cannot follow a partition increase. */
+  public static final String REPLACEMENT_ADVICE =
+      "replace it first with a SQL sink of one shard, using sink add --replace";
+
   /** Creates the guard of a job. */
   public TopicGuard(KafkaOptions options, Set<InputRequirement> requirements, Schema schema) {
     this(
@@ -37,7 +39,7 @@ public record TopicGuard(
   }
 
   /** Throws unless {@code topicId} is the one that the stored offsets refer to. */
-  static void checkTopicId(KafkaOptions options, Uuid topicId) throws TopicChangeException {
+  public static void checkTopicId(KafkaOptions options, Uuid topicId) throws TopicChangeException {
     if (!options.state().topicId().isEmpty()
         && !options.state().topicId().equals(topicId.toString())) {
       throw new TopicChangeException(
@@ -51,7 +53,7 @@ public record TopicGuard(
   }
 
   /** A sink that orders rows by a version still needs the log's order for a delete without one. */
-  boolean needsKeyOrder() {
+  public boolean needsKeyOrder() {
     return requirements.contains(InputRequirement.KEY_ORDER)
         || (requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY) && options.hasDeletes());
   }
@@ -60,19 +62,19 @@ public record TopicGuard(
    * Returns whether a versioned sink gets the records that follow a partition increase without a
    * stop. They can overtake a tombstone that a later update turns into a delete.
    */
-  boolean passesIncreaseWithVersions() {
+  public boolean passesIncreaseWithVersions() {
     return requirements.contains(InputRequirement.LATEST_RECORD_PER_KEY) && !needsKeyOrder();
   }
 
   /** Returns whether a sink relies on the source to stop before a key moves. */
-  boolean enforcesPlacement() {
+  public boolean enforcesPlacement() {
     return requirements.contains(InputRequirement.FIXED_SPLIT_PER_KEY)
         || (requirements.contains(InputRequirement.KEY_ORDER)
             && options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE);
   }
 
   /** Returns the error for the record at {@code position}, which has failed the placement check. */
-  String describeMisplacement(String position) {
+  public String describeMisplacement(String position) {
     String cause =
         position
             + ": no known partitioner places both this record and the others by the schema's key, so a key may be in two partitions, and a sink needs key order; ";
@@ -115,7 +117,7 @@ public record TopicGuard(
   }
 
   /** Returns whether the splits end at an order barrier, after which the job continues. */
-  boolean endsAtBarrier() {
+  public boolean endsAtBarrier() {
     TopicState state = options.state();
     // Earlier releases requested the barrier for every job.
     boolean isNeeded =
@@ -125,7 +127,7 @@ public record TopicGuard(
   }
 
   /** Returns the offset at which the split of {@code partition} is finished. */
-  long getEndOffset(int partition) {
+  public long getEndOffset(int partition) {
     return Math.min(
         options.state().getEndOffset(partition),
         endsAtBarrier()
@@ -147,7 +149,7 @@ public record TopicGuard(
   }
 
   /** The placement check covers one topic, so it does not notice a key that is in two. */
-  void checkTopicCount() throws TopicChangeException {
+  public void checkTopicCount() throws TopicChangeException {
     if (options.topicCount() > 1 && options.keyOrderCheck() == KafkaOptions.KeyOrderCheck.SOURCE) {
       throw new TopicChangeException("key_order_check: source needs a single topic; remove it");
     }
@@ -157,7 +159,7 @@ public record TopicGuard(
     }
   }
 
-  void checkPartitionCount(int partitionCount) throws TopicChangeException {
+  public void checkPartitionCount(int partitionCount) throws TopicChangeException {
     if (limitsPartitions() && partitionCount > options.getPartitionCount()) {
       throw new TopicChangeException(
           ("topic %s has grown from %d to %d partitions, which moves keys between them, and a sink needs key order;"
@@ -176,7 +178,7 @@ public record TopicGuard(
       return partitionCount % options.getPartitionCount() == 0
           ? ""
           : "; a sharded or plug-in sink needs a multiple of %d partitions, or %s"
-              .formatted(options.getPartitionCount(), FixedVnodeIncrease.REPLACEMENT_ADVICE);
+              .formatted(options.getPartitionCount(), REPLACEMENT_ADVICE);
     }
     return requirements.contains(InputRequirement.COMPLETE_HISTORY)
         ? ""

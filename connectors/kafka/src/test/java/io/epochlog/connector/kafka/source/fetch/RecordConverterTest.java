@@ -1,10 +1,11 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.fetch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;

@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -12,8 +12,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The ranges of one topic in which {@code job skip} lets the job pass rejected records. */
-record SkippedRecords(List<OffsetRange> ranges) {
-  static final String KEY = "skipped_records";
+public record SkippedRecords(List<OffsetRange> ranges) {
+  public static final String KEY = "skipped_records";
 
   private static final Pattern RANGE = Pattern.compile("(\\d{1,9}):(\\d{1,18})(?:-(\\d{1,18}))?");
 
@@ -44,7 +44,8 @@ record SkippedRecords(List<OffsetRange> ranges) {
    * Returns the options of {@code state} with {@code added}, and without ranges that the job has
    * passed.
    */
-  static ConnectorOptions addRanges(SourceState state, List<String> added) throws IOException {
+  public static ConnectorOptions addRanges(SourceState state, List<String> added)
+      throws IOException {
     KafkaOptions options = KafkaOptions.parse(state.options());
     List<Long> ends =
         TopicAdmin.runQuery(
@@ -77,7 +78,7 @@ record SkippedRecords(List<OffsetRange> ranges) {
         .withOption(KEY, ranges.stream().map(OffsetRange::formatRange).toArray(String[]::new));
   }
 
-  boolean containsRecord(int partition, long offset) {
+  public boolean containsRecord(int partition, long offset) {
     return ranges.stream()
         .anyMatch(
             range ->

@@ -1,12 +1,12 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.fetch;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.client.memory.MemoryPool;
-import io.epochlog.connector.kafka.source.fetch.ChunkQueue;
-import io.epochlog.connector.kafka.source.fetch.Fetcher;
-import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
+import io.epochlog.connector.kafka.source.topic.PartitionPosition;
+import io.epochlog.connector.kafka.source.topic.TopicGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -43,7 +43,7 @@ public final class TopicScan {
    * that its budget leaves free. They cannot use their job's account, which a job at its cap may
    * exhaust.
    */
-  static final MemoryPool SCAN_MEMORY =
+  public static final MemoryPool SCAN_MEMORY =
       new MemoryPool(Runtime.getRuntime().maxMemory() / 16, System::nanoTime);
 
   /** Receives each partition's records in order. */
@@ -150,7 +150,7 @@ public final class TopicScan {
   }
 
   /** Samples only offsets and timestamps, also of uncommitted records. */
-  static List<PartitionPosition> sampleTimestamps(
+  public static List<PartitionPosition> sampleTimestamps(
       KafkaOptions options, List<Long> starts, List<Long> ends, RecordVisitor visitor) {
     TopicScan scan = createSample(options, starts, ends, visitor);
     scan.fetcher.setIsolationLevel(IsolationLevel.READ_UNCOMMITTED);

@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import java.io.IOException;
 
@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class TopicChangeException extends IOException {
   private static final long serialVersionUID = 1L;
 
-  TopicChangeException(String message) {
+  public TopicChangeException(String message) {
     super(message);
   }
 }

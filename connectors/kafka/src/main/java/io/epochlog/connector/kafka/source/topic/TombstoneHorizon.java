@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source.gap;
+package io.epochlog.connector.kafka.source.topic;
 
 /**
  * Until when a reader cannot have missed a tombstone. Kafka's cleaner keeps a tombstone for {@code

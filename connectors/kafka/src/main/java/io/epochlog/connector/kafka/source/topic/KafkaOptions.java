@@ -1,13 +1,10 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.connector.format.RecordFormat;
 import io.epochlog.connector.kafka.common.ClientSettings;
-import io.epochlog.connector.kafka.source.deadletter.DeadLetterOptions;
-import io.epochlog.connector.kafka.source.fetch.TransactionOutcomes;
-import io.epochlog.connector.kafka.source.gap.CleanupConfig;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
+import io.epochlog.connector.kafka.common.KafkaErrors;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
@@ -52,31 +49,31 @@ public record KafkaOptions(
     TransactionOutcomes transactionOutcomes,
     boolean storesUnconfirmedOffset,
     TopicState state) {
-  static final String PARTITIONS = "partitions";
-  static final String KEY_ORDER_CHECK = "key_order_check";
-  static final String ACCEPT_ORDER = "accept_order";
-  static final String ACCEPT_RAISED_END = "accept_raised_end";
+  public static final String PARTITIONS = "partitions";
+  public static final String KEY_ORDER_CHECK = "key_order_check";
+  public static final String ACCEPT_ORDER = "accept_order";
+  public static final String ACCEPT_RAISED_END = "accept_raised_end";
   static final String TOPIC_COUNT = "topic_count";
-  static final String CORRECTIONS_DIRECTORY = "corrections_directory";
-  static final String DEFAULT_CORRECTIONS_ROOT = "corrections";
+  public static final String CORRECTIONS_DIRECTORY = "corrections_directory";
+  public static final String DEFAULT_CORRECTIONS_ROOT = "corrections";
 
   private static final long START_EARLIEST = -2;
   private static final long START_LATEST = -1;
 
   /** Which component checks that each key stays in one partition. */
-  enum KeyOrderCheck {
+  public enum KeyOrderCheck {
     /** The submission chooses. In a job that an earlier release has stored, the sinks check. */
     AUTO,
     SOURCE,
     SINK;
 
-    ConnectorOptions storeChoice(ConnectorOptions options) {
+    public ConnectorOptions storeChoice(ConnectorOptions options) {
       return options.withOption(KEY_ORDER_CHECK, name().toLowerCase(Locale.ROOT));
     }
   }
 
   /** Where the source ends. */
-  enum End {
+  public enum End {
     NEVER,
     LATEST
   }
@@ -128,7 +125,7 @@ public record KafkaOptions(
         state);
   }
 
-  static Path parseCorrectionsDirectory(ConnectorOptions options) {
+  public static Path parseCorrectionsDirectory(ConnectorOptions options) {
     return options
         .getBaseDirectory()
         .resolve(options.getString(CORRECTIONS_DIRECTORY, DEFAULT_CORRECTIONS_ROOT))
@@ -136,7 +133,7 @@ public record KafkaOptions(
   }
 
   /** Returns whether a record can be a delete, which may have only its key columns. */
-  boolean hasDeletes() {
+  public boolean hasDeletes() {
     return tombstones == Tombstones.DELETE || format.hasChangeEvents();
   }
 
@@ -146,20 +143,30 @@ public record KafkaOptions(
   }
 
   /** Returns whether a producer could write one key of {@code schema} to two partitions. */
-  boolean canMoveKeys(Schema schema) {
+  public boolean canMoveKeys(Schema schema) {
     return getPartitionCount() > 1
         && !schema.key().isEmpty()
         && !format.hasKeyColumnFrom(schema, "$partition");
   }
 
   /** Returns whether the job reads the topic and the partition count of its submission. */
-  boolean hasSubmittedPartitions() {
+  public boolean hasSubmittedPartitions() {
     return getPartitionCount() == state.startOffsets().size()
         && state.baseline().recreationLossCount() == 0;
   }
 
-  boolean startsAtLatest() {
+  public boolean startsAtLatest() {
     return startMillis == START_LATEST;
+  }
+
+  /** Describes a failure of Kafka's clients, without their secrets. */
+  public String describeFailure(Throwable failure) {
+    return "cannot read topic %s at %s: %s"
+        .formatted(topic, client.servers(), describeCause(failure));
+  }
+
+  public String describeCause(Throwable failure) {
+    return KafkaErrors.describeCause(timeout, failure);
   }
 
   public String describePosition(int partition, long offset) {

@@ -1,9 +1,6 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.protobuf.ByteString;
-import io.epochlog.connector.kafka.source.gap.GapPolicy;
-import io.epochlog.connector.kafka.source.gap.TombstoneHorizon;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
-package io.epochlog.connector.kafka.source.gap;
+package io.epochlog.connector.kafka.source.topic;
 
-import io.epochlog.connector.kafka.source.KafkaOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
  * @param endOffsetsByTopic the topics' ends during the proof, which omits the records after them
  * @param lossCount the sum of the topics' {@code accept_loss}, because a loss can reuse offsets
  */
-record OrderedPrefix(
+public record OrderedPrefix(
     List<List<Long>> offsetsByTopic, List<List<Long>> endOffsetsByTopic, int lossCount) {
-  static OrderedPrefix create(List<List<Long>> offsetsByTopic, List<KafkaOptions> topics) {
+  public static OrderedPrefix create(List<List<Long>> offsetsByTopic, List<KafkaOptions> topics) {
     return new OrderedPrefix(
         offsetsByTopic,
         topics.stream().map(topic -> topic.state().endOffsets()).toList(),
@@ -38,7 +38,7 @@ record OrderedPrefix(
   }
 
   /** After the proof, an added topic or a raised end may bring unread records of any age. */
-  boolean isValidFor(List<KafkaOptions> topics) {
+  public boolean isValidFor(List<KafkaOptions> topics) {
     return offsetsByTopic.size() == topics.size()
         && lossCount == sumLossCounts(topics)
         && IntStream.range(0, endOffsetsByTopic.size())

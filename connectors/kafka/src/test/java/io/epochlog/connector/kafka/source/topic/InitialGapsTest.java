@@ -1,10 +1,9 @@
-package io.epochlog.connector.kafka.source.gap;
+package io.epochlog.connector.kafka.source.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import io.epochlog.connector.kafka.source.SourceSetup;
-import io.epochlog.connector.kafka.source.gap.InitialGaps.GapRange;
+import io.epochlog.connector.kafka.source.topic.InitialGaps.GapRange;
 import io.epochlog.testing.ExpectedFailure;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

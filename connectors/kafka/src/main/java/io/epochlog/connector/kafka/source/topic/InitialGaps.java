@@ -1,7 +1,6 @@
-package io.epochlog.connector.kafka.source.gap;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -11,7 +10,7 @@ import java.util.regex.Pattern;
  * Collects the ranges in which one partition lacks records at the submission. To bound the stored
  * options, it merges the nearest ranges once there are too many. Not thread-safe.
  */
-final class InitialGaps {
+public final class InitialGaps {
   private static final int MAX_RANGES_PER_TOPIC = 2048;
 
   /** No range is merged across the job's end, which can leave three. */
@@ -35,8 +34,8 @@ final class InitialGaps {
    * @param missingCount for a merged range, the missing offsets from the job's start to {@code
    *     endOffset}; {@link #NO_RECORDS} if the range has no committed record
    */
-  record GapRange(int partition, long startOffset, long endOffset, long missingCount) {
-    static final long NO_RECORDS = -1;
+  public record GapRange(int partition, long startOffset, long endOffset, long missingCount) {
+    public static final long NO_RECORDS = -1;
 
     private static final Pattern PATTERN =
         Pattern.compile("(\\d{1,9}):(\\d{1,18})-(\\d{1,18})(?::(\\d{1,18}))?");
@@ -53,7 +52,7 @@ final class InitialGaps {
           match.group(4) == null ? NO_RECORDS : Long.parseLong(match.group(4)));
     }
 
-    String formatRange() {
+    public String formatRange() {
       return partition
           + ":"
           + startOffset
@@ -75,7 +74,7 @@ final class InitialGaps {
     }
   }
 
-  InitialGaps(int partition, int partitionCount, long startOffset, long jobEndOffset) {
+  public InitialGaps(int partition, int partitionCount, long startOffset, long jobEndOffset) {
     this.partition = partition;
     this.jobEndOffset = jobEndOffset;
     maxRangeCount = Math.max(MIN_RANGES_PER_PARTITION, MAX_RANGES_PER_TOPIC / partitionCount);
@@ -87,7 +86,7 @@ final class InitialGaps {
    *
    * @param totalMissingCount the missing offsets from the job's start to {@code offset}
    */
-  void addOffset(long offset, long totalMissingCount) {
+  public void addOffset(long offset, long totalMissingCount) {
     if (totalMissingCount > missingCount && offset > nextOffset) {
       appendRange(
           new GapRange(partition, nextOffset, offset, GapRange.NO_RECORDS), totalMissingCount);
@@ -102,11 +101,11 @@ final class InitialGaps {
   /**
    * Returns the missing count at {@code offset}, if every offset since the last record is missing.
    */
-  long getMaxMissingCount(long offset) {
+  public long getMaxMissingCount(long offset) {
     return missingCount + offset - nextOffset;
   }
 
-  List<GapRange> getRanges() {
+  public List<GapRange> getRanges() {
     return List.copyOf(ranges);
   }
 

@@ -1,23 +1,12 @@
-package io.epochlog.connector.kafka.source.gap;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
-import io.epochlog.connector.kafka.source.TopicAdmin;
-import io.epochlog.connector.kafka.source.TopicScan;
-import io.epochlog.connector.kafka.source.TopicState;
-import io.epochlog.connector.kafka.source.fetch.MonotonicClock;
-import io.epochlog.connector.kafka.source.fetch.RecordChunk;
-import io.epochlog.connector.kafka.source.gap.InitialGaps.GapRange;
-import java.io.IOException;
-import java.util.ArrayList;
+import io.epochlog.connector.kafka.source.topic.InitialGaps.GapRange;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
  * What the topic lacked when the job was submitted, and the losses that an operator has accepted
@@ -44,14 +33,14 @@ public record TopicBaseline(
   public static final String RECREATION_LOSS_COUNT = "baseline.recreation_loss_count";
 
   /** The partition is compacted, and was not counted to its end. */
-  static final long UNKNOWN_COUNT = -1;
+  public static final long UNKNOWN_COUNT = -1;
 
-  private static final String TIME = "baseline.time_ms";
-  private static final String RETENTION = "baseline.delete_retention_ms";
-  private static final String END_OFFSETS = "baseline.end_offsets";
-  private static final String MISSING_COUNTS = "baseline.missing_counts";
-  static final String GAP_RANGES = "baseline.gap_ranges";
-  private static final String ACCEPTED_OFFSETS = "baseline.accepted_offsets";
+  public static final String TIME = "baseline.time_ms";
+  public static final String RETENTION = "baseline.delete_retention_ms";
+  public static final String END_OFFSETS = "baseline.end_offsets";
+  public static final String MISSING_COUNTS = "baseline.missing_counts";
+  public static final String GAP_RANGES = "baseline.gap_ranges";
+  public static final String ACCEPTED_OFFSETS = "baseline.accepted_offsets";
 
   public static final List<String> RESOLVED_KEYS =
       List.of(
@@ -79,75 +68,6 @@ public record TopicBaseline(
 
   public static int parseLossCount(ConnectorOptions options) {
     return (int) options.getLong(ACCEPT_LOSS, 0, 0, Integer.MAX_VALUE - 1);
-  }
-
-  /** Adds the baseline of a submission to {@code resolved}, which has the start offsets. */
-  public static ConnectorOptions measureTopic(ConnectorOptions resolved, TopicAdmin admin)
-      throws IOException {
-    KafkaOptions options = KafkaOptions.parse(resolved);
-    CleanupConfig cleanup = admin.fetchCleanupConfig();
-    ConnectorOptions measured = startHorizon(resolved, admin, cleanup);
-    List<Long> ends =
-        admin.fetchOffsets(options.state().startOffsets().size(), OffsetSpec.latest());
-    List<InitialGaps> gaps =
-        IntStream.range(0, ends.size())
-            .mapToObj(
-                partition ->
-                    new InitialGaps(
-                        partition,
-                        ends.size(),
-                        options.state().startOffsets().get(partition),
-                        options.state().getEndOffset(partition)))
-            .toList();
-    TopicScan.RecordVisitor visitor =
-        (partition, chunk, index) -> {
-          RecordChunk.Entry entry = chunk.getEntry(index);
-          gaps.get(partition).addOffset(entry.offset(), entry.missingCount());
-          return true;
-        };
-    List<PartitionPosition> reached =
-        TopicScan.sampleRecords(options, options.state().startOffsets(), ends, visitor);
-    boolean compacted =
-        cleanup.compacted() || reached.stream().anyMatch(position -> position.missingCount() > 0);
-    if (compacted && options.checksHistory()) {
-      reached = TopicScan.scanInParallel(options, reached, ends, () -> visitor);
-    }
-    List<Long> counts = new ArrayList<>();
-    for (PartitionPosition position : reached) {
-      long end = ends.get(counts.size());
-      gaps.get(counts.size()).addOffset(Math.min(position.offset(), end), position.missingCount());
-      boolean counted = position.offset() >= end;
-      counts.add(counted || !compacted ? position.missingCount() : UNKNOWN_COUNT);
-    }
-    return measureEnds(measured, admin, ends.size())
-        .withOption(MISSING_COUNTS, TopicState.formatNumbers(counts))
-        .withOption(
-            GAP_RANGES,
-            gaps.stream()
-                .flatMap(partition -> partition.getRanges().stream())
-                .map(GapRange::formatRange)
-                .toArray(String[]::new));
-  }
-
-  /** Sets {@code endOffsets}. A record behind an open transaction precedes the job too. */
-  public static ConnectorOptions measureEnds(
-      ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
-    return resolved.withOption(
-        END_OFFSETS, TopicState.formatNumbers(admin.fetchHighWatermarks(partitionCount)));
-  }
-
-  /**
-   * Accepts the absence of any record below the present ends of the partitions. The gaps of the
-   * submission are discarded, because a truncated or new log reuses the offsets above those ends.
-   */
-  public static ConnectorOptions acceptLoss(
-      ConnectorOptions resolved, TopicAdmin admin, int partitionCount) {
-    return startHorizon(resolved, admin, admin.fetchCleanupConfig())
-        .withOption(MISSING_COUNTS)
-        .withOption(GAP_RANGES)
-        .withOption(
-            ACCEPTED_OFFSETS,
-            TopicState.formatNumbers(admin.fetchOffsets(partitionCount, OffsetSpec.latest())));
   }
 
   /** Returns 0 until an update accepts a loss, which the value in a submitted file does not. */
@@ -200,7 +120,7 @@ public record TopicBaseline(
   }
 
   /** A job of format version 2 has only a count, which an earlier acceptance has not discarded. */
-  List<GapRange> getGapRanges(int partition) {
+  public List<GapRange> getGapRanges(int partition) {
     return gapRanges.containsKey(partition) || getLossCount() > 0 || getMissingCount(partition) <= 0
         ? gapRanges.get(partition)
         : List.of(new GapRange(partition, 0, getEndOffset(partition), getMissingCount(partition)));
@@ -208,15 +128,5 @@ public record TopicBaseline(
 
   public long getAcceptedOffset(int partition) {
     return TopicState.getOrZero(acceptedOffsets, partition);
-  }
-
-  private static ConnectorOptions startHorizon(
-      ConnectorOptions options, TopicAdmin admin, CleanupConfig cleanup) {
-    MonotonicClock clock = new MonotonicClock();
-    admin.fetchClusterMillis().ifPresent(clock::setClusterMillis);
-    return options
-        .withOption(
-            TIME, Long.toString(clock.startHorizon(cleanup.retentionMillis()).startMillis()))
-        .withOption(RETENTION, Long.toString(cleanup.retentionMillis()));
   }
 }

@@ -1,15 +1,13 @@
-package io.epochlog.connector.kafka.source.keyorder;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.epochlog.client.connector.Split;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionHistory;
 import java.io.IOException;
 import java.util.List;
 
 /**
- * What a partition's offset says about the placement of its records; see {@link PlacementCheck}.
+ * What a partition's offset says about the placement of its records; see {@code PlacementCheck}.
  *
  * @param generation a claim of another generation than the job's is void
  * @param rules each of these places every saved record of the generation
@@ -46,7 +44,7 @@ public record PlacementClaim(
     return new PlacementClaim(generation, rules, /* isAgreed= */ false, isPartial);
   }
 
-  static List<PlacementClaim> getClaims(KafkaOptions options, List<Split> splits) {
+  public static List<PlacementClaim> getClaims(KafkaOptions options, List<Split> splits) {
     return splits.stream().map(split -> getClaim(options, split)).toList();
   }
 
@@ -55,7 +53,7 @@ public record PlacementClaim(
     return intersectRules(getClaims(options, splits));
   }
 
-  static PlacementRules intersectRules(List<PlacementClaim> claims) {
+  public static PlacementRules intersectRules(List<PlacementClaim> claims) {
     return claims.stream()
         .map(PlacementClaim::rules)
         .reduce(PlacementRules.ALL, PlacementRules::intersectWith);
@@ -84,19 +82,19 @@ public record PlacementClaim(
     }
   }
 
-  boolean hasProposal() {
+  public boolean hasProposal() {
     return proposalId != 0;
   }
 
-  PlacementClaim withProposal(long id, PlacementRules proposed) {
+  public PlacementClaim withProposal(long id, PlacementRules proposed) {
     return new PlacementClaim(generation, rules, isAgreed, isPartial, id, proposed);
   }
 
-  PlacementClaim withoutProposal() {
+  public PlacementClaim withoutProposal() {
     return withRules(rules, isAgreed);
   }
 
-  PlacementClaim withRules(PlacementRules newRules, boolean agreed) {
+  public PlacementClaim withRules(PlacementRules newRules, boolean agreed) {
     return new PlacementClaim(generation, newRules, agreed, isPartial);
   }
 }

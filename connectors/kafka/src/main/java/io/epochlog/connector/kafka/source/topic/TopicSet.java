@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * <p>The first topic has plain keys and the split ids {@code 0, 1, ...}. Any other has the keys
  * {@code KEY.TOPIC} and the ids {@code TOPIC:0, TOPIC:1, ...}.
  */
-record TopicSet(List<String> names) {
+public record TopicSet(List<String> names) {
   private static final String TOPIC = "topic";
   private static final String TOPICS = "topics";
   private static final String BARRIER = SourceFactory.ORDER_BARRIER_KEY;
@@ -34,11 +34,11 @@ record TopicSet(List<String> names) {
           .toList();
 
   /** Computes the new options of one topic. */
-  interface TopicResolver {
+  public interface TopicResolver {
     ConnectorOptions resolveTopic(String topic, ConnectorOptions options) throws IOException;
   }
 
-  static TopicSet parse(ConnectorOptions options) {
+  public static TopicSet parse(ConnectorOptions options) {
     String key = options.getList(TOPICS).isEmpty() ? TOPIC : TOPICS;
     List<String> names = options.getList(key);
     if (!options.getList(TOPIC).isEmpty() && key.equals(TOPICS)) {
@@ -55,7 +55,7 @@ record TopicSet(List<String> names) {
   }
 
   /** Throws unless a job with these topics can continue with {@code next}. */
-  void checkUpdate(TopicSet next) {
+  public void checkUpdate(TopicSet next) {
     // The order of the topics tells a second job which vnodes their splits have.
     if (Collections.indexOfSubList(next.names, names) != 0) {
       throw new InvalidOptionException(
@@ -65,7 +65,7 @@ record TopicSet(List<String> names) {
     }
   }
 
-  ConnectorOptions selectOptions(ConnectorOptions job, String topic) {
+  public ConnectorOptions selectOptions(ConnectorOptions job, String topic) {
     ConnectorOptions selected =
         job.withOption(TOPIC, topic)
             .withOption(KafkaOptions.TOPIC_COUNT, Integer.toString(names.size()));
@@ -79,7 +79,8 @@ record TopicSet(List<String> names) {
   }
 
   /** Returns {@code job} with the keys that {@code resolver} gives each topic. */
-  ConnectorOptions resolveOptions(ConnectorOptions job, TopicResolver resolver) throws IOException {
+  public ConnectorOptions resolveOptions(ConnectorOptions job, TopicResolver resolver)
+      throws IOException {
     ConnectorOptions merged = job;
     boolean hasBarrier = false;
     for (String topic : names) {
@@ -99,7 +100,7 @@ record TopicSet(List<String> names) {
     return merged;
   }
 
-  SourceState selectState(SourceState job, String topic) {
+  public SourceState selectState(SourceState job, String topic) {
     return new SourceState(
         selectOptions(job.options(), topic),
         selectSplits(job.splits(), topic),
@@ -112,7 +113,7 @@ record TopicSet(List<String> names) {
   }
 
   /** Returns the splits of {@code topic}, named by partition. */
-  List<Split> selectSplits(List<Split> splits, String topic) {
+  public List<Split> selectSplits(List<Split> splits, String topic) {
     return splits.stream()
         .flatMap(
             split ->
@@ -122,14 +123,14 @@ record TopicSet(List<String> names) {
   }
 
   /** Returns the partitions of {@code topic} among a job's split ids. */
-  List<String> selectIds(List<String> splitIds, String topic) {
+  public List<String> selectIds(List<String> splitIds, String topic) {
     return splitIds.stream()
         .filter(id -> id.contains(":") ? id.startsWith(topic + ":") : isFirst(topic))
         .map(id -> id.substring(id.indexOf(':') + 1))
         .toList();
   }
 
-  String formatSplitId(String topic, String partition) {
+  public String formatSplitId(String topic, String partition) {
     return isFirst(topic) ? partition : topic + ":" + partition;
   }
 
@@ -144,7 +145,7 @@ record TopicSet(List<String> names) {
     }
   }
 
-  String formatKey(String key, String topic) {
+  public String formatKey(String key, String topic) {
     return isFirst(topic) ? key : key + "." + topic;
   }
 

@@ -1,11 +1,11 @@
-package io.epochlog.connector.kafka.source.keyorder;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.common.hash.Hashing;
 import java.util.zip.CRC32;
 import org.apache.kafka.common.utils.Utils;
 
 /** The default partitioners of Kafka's clients. Source offsets store the ordinals. */
-enum Partitioner {
+public enum Partitioner {
   /** The Java client's. */
   MURMUR2,
   /** librdkafka's. */
@@ -13,7 +13,7 @@ enum Partitioner {
   /** Sarama's. */
   FNV1A;
 
-  int selectPartition(byte[] key, int partitionCount) {
+  public int selectPartition(byte[] key, int partitionCount) {
     long hash =
         switch (this) {
           case MURMUR2 -> Utils.toPositive(Utils.murmur2(key));

@@ -1,10 +1,9 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
-import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;

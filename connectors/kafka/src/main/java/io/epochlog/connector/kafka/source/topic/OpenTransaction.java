@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source.fetch;
+package io.epochlog.connector.kafka.source.topic;
 
 /**
  * Records of one producer epoch in a partition, whose marker has not been fetched.

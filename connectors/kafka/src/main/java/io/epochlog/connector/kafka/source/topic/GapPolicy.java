@@ -1,8 +1,6 @@
-package io.epochlog.connector.kafka.source.gap;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.InputRequirement;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.PartitionPosition;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

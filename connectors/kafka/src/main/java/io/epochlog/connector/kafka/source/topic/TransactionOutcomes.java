@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source.fetch;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
@@ -17,9 +17,9 @@ import java.util.regex.Pattern;
  *     that have the fix (journal/bugs/kafka/omitted-marker-becomes-rows.md).
  */
 public record TransactionOutcomes(String topic, List<Statement> statements, boolean trustsMarkers) {
-  static final String TRUST_MARKERS = "trust_transaction_markers";
-  static final String COMMITTED = "committed_transactions";
-  static final String ABORTED = "aborted_transactions";
+  public static final String TRUST_MARKERS = "trust_transaction_markers";
+  public static final String COMMITTED = "committed_transactions";
+  public static final String ABORTED = "aborted_transactions";
 
   private static final Pattern ID =
       Pattern.compile("([^:]+):(\\d{1,9}):(\\d{1,18})-(\\d{1,18})/(\\d{1,18})");
@@ -57,12 +57,12 @@ public record TransactionOutcomes(String topic, List<Statement> statements, bool
   }
 
   /** Returns the outcomes for a broker that writes every marker. */
-  TransactionOutcomes withTrustedMarkers() {
+  public TransactionOutcomes withTrustedMarkers() {
     return new TransactionOutcomes(topic, statements, true);
   }
 
   /** Returns the entry that states the outcome of {@code transaction}, which lacks its marker. */
-  String formatId(int partition, OpenTransaction transaction) {
+  public String formatId(int partition, OpenTransaction transaction) {
     return "%s:%d:%d-%d/%d"
         .formatted(
             topic,
@@ -75,7 +75,7 @@ public record TransactionOutcomes(String topic, List<Statement> statements, bool
   /**
    * Returns whether the producer's batch at {@code offset} is committed, if a statement says so.
    */
-  Optional<Boolean> findOutcome(int partition, long producerId, long offset) {
+  public Optional<Boolean> findOutcome(int partition, long producerId, long offset) {
     for (Statement statement : statements) {
       if (statement.partition() == partition
           && statement.producerId() == producerId

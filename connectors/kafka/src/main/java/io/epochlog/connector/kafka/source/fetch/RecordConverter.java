@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.fetch;
 
 import io.epochlog.connector.format.DecoderUnavailableException;
 import io.epochlog.connector.format.EventFields;
@@ -6,7 +6,7 @@ import io.epochlog.connector.format.FieldHistory;
 import io.epochlog.connector.format.RecordDecoder;
 import io.epochlog.connector.format.RecordHeader;
 import io.epochlog.connector.format.SourceRecord;
-import io.epochlog.connector.kafka.source.fetch.RecordChunk;
+import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
@@ -119,7 +119,7 @@ public final class RecordConverter {
   /**
    * Appends the row of an operator's JSON object, which replaces the value of record {@code index}.
    */
-  void appendReplacement(
+  public void appendReplacement(
       int partition,
       RecordChunk chunk,
       int index,
@@ -141,7 +141,7 @@ public final class RecordConverter {
   }
 
   /** See {@link RecordDecoder#findEventFields}. */
-  @Nullable EventFields findEventFields(int partition, RecordChunk chunk, int index) {
+  public @Nullable EventFields findEventFields(int partition, RecordChunk chunk, int index) {
     return decoder.findEventFields(getRecord(partition, chunk, index));
   }
 }

@@ -1,9 +1,7 @@
-package io.epochlog.connector.kafka.source.deadletter;
+package io.epochlog.connector.kafka.source.topic;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.connector.kafka.source.KafkaOptions;
-import io.epochlog.connector.kafka.source.TopicAdmin;
 import java.io.IOException;
 import java.util.List;
 import java.util.UUID;

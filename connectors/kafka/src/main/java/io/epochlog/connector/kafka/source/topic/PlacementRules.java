@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source.keyorder;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -23,7 +23,7 @@ public record PlacementRules(int partitionerMask, @Nullable KeyLayout layout, lo
   public static final PlacementRules ALL =
       new PlacementRules((1 << Partitioner.values().length) - 1, null, -1);
 
-  static final PlacementRules NONE = new PlacementRules(0, null, 0);
+  public static final PlacementRules NONE = new PlacementRules(0, null, 0);
 
   static PlacementRules readRules(CodedInputStream input) throws IOException {
     int partitionerMask = input.readInt32();

@@ -1,14 +1,10 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.epochlog.connector.format.FieldHistory;
 import io.epochlog.connector.format.SnapshotVersions;
-import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
-import io.epochlog.connector.kafka.source.fetch.OpenTransaction;
-import io.epochlog.connector.kafka.source.keyorder.PlacementClaim;
-import io.epochlog.connector.kafka.source.keyorder.PlacementRules;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -26,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionHistory {
   /** The unconfirmed offset of a partition without such records. */
   public static final long ALL_CONFIRMED = Long.MAX_VALUE;
+
+  /** Starts an offset with pending dead letters. The length of its position follows. */
+  public static final byte DEAD_LETTERS_VERSION = 3;
+
+  public static final int DEAD_LETTERS_HEADER_BYTES = 2;
 
   private static final byte FORMAT_VERSION = 4;
 
@@ -92,13 +93,22 @@ public final class PartitionHistory {
     }
   }
 
-  /** Returns the part of a split's offset that {@link PendingDeadLetters} has encoded. */
+  /** Returns the part of a split's offset that is a {@link PartitionPosition}. */
+  public static ByteString getPositionBytes(ByteString offset) {
+    ByteString encoded = removePrefix(offset);
+    return encoded.byteAt(0) == DEAD_LETTERS_VERSION
+        ? encoded.substring(
+            DEAD_LETTERS_HEADER_BYTES, DEAD_LETTERS_HEADER_BYTES + encoded.byteAt(1))
+        : encoded;
+  }
+
+  /** Returns the part of a split's offset with its position and its pending dead letters. */
   public static ByteString removePrefix(ByteString offset) {
     return new PartitionHistory(offset).remainder;
   }
 
   /** Returns the split's offset, which contains {@code offset}. */
-  ByteString addPrefix(ByteString offset) {
+  public ByteString addPrefix(ByteString offset) {
     SnapshotVersions versions = fields.getSnapshotVersions();
     boolean isUnconfirmed = unconfirmedOffset != ALL_CONFIRMED;
     boolean hasExtension =
@@ -154,7 +164,7 @@ public final class PartitionHistory {
     return encoded.toByteString();
   }
 
-  FieldHistory getFields() {
+  public FieldHistory getFields() {
     return fields;
   }
 
@@ -167,30 +177,30 @@ public final class PartitionHistory {
     return claim;
   }
 
-  void setClaim(PlacementClaim newClaim) {
+  public void setClaim(PlacementClaim newClaim) {
     claim = newClaim;
   }
 
   /**
    * Returns the transactions with saved or skipped records, or an omitted marker, and no known end.
    */
-  List<OpenTransaction> getOpenTransactions() {
+  public List<OpenTransaction> getOpenTransactions() {
     return List.copyOf(openTransactions);
   }
 
   /** Returns whether that changes the prefix. */
-  boolean setOpenTransactions(List<OpenTransaction> transactions) {
+  public boolean setOpenTransactions(List<OpenTransaction> transactions) {
     boolean isChanged = !transactions.equals(openTransactions);
     openTransactions = transactions;
     return isChanged;
   }
 
   /** Returns whether unread records were known to exist while the topic had the job's count. */
-  boolean isBehind() {
+  public boolean isBehind() {
     return isBehind;
   }
 
-  void setBehind(boolean behind) {
+  public void setBehind(boolean behind) {
     isBehind = behind;
   }
 
@@ -198,11 +208,11 @@ public final class PartitionHistory {
    * Returns the sum of the topic's high watermarks after the last confirmed record was written, and
    * before any partition increase, or 0. It is saved only with a claim.
    */
-  long getEndOffsetSum() {
+  public long getEndOffsetSum() {
     return endOffsetSum;
   }
 
-  void setEndOffsetSum(long sum) {
+  public void setEndOffsetSum(long sum) {
     endOffsetSum = sum;
   }
 
@@ -215,18 +225,18 @@ public final class PartitionHistory {
   }
 
   /** Returns whether that changes the prefix. */
-  boolean setUnconfirmedOffset(long offset) {
+  public boolean setUnconfirmedOffset(long offset) {
     boolean isChanged = offset != unconfirmedOffset;
     unconfirmedOffset = offset;
     return isChanged;
   }
 
   /** One partition stores the prefix of all of the job's topics. */
-  @Nullable OrderedPrefix getOrderedPrefix() {
+  public @Nullable OrderedPrefix getOrderedPrefix() {
     return orderedPrefix;
   }
 
-  void setOrderedPrefix(OrderedPrefix proven) {
+  public void setOrderedPrefix(OrderedPrefix proven) {
     orderedPrefix = proven;
   }
 

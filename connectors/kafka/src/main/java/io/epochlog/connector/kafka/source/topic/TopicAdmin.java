@@ -1,4 +1,4 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,8 +6,6 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.InvalidOptionException;
-import io.epochlog.connector.kafka.common.KafkaErrors;
-import io.epochlog.connector.kafka.source.gap.CleanupConfig;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -46,7 +44,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks the brokers about the topic. A failure is unchecked, for {@link KafkaErrors}. Not
+ * Asks the brokers about the topic. A failure is unchecked, for {@code KafkaErrors}. Not
  * thread-safe.
  */
 public final class TopicAdmin implements AutoCloseable {
@@ -76,7 +74,7 @@ public final class TopicAdmin implements AutoCloseable {
       return query.fetchResult(admin);
     } catch (IOException | KafkaException | CompletionException e) {
       // The cause is left out, because its message may quote a secret.
-      throw new IOException(KafkaErrors.describeFailure(options, e));
+      throw new IOException(options.describeFailure(e));
     }
   }
 
@@ -86,7 +84,7 @@ public final class TopicAdmin implements AutoCloseable {
   }
 
   /** Describes whichever topic has the name now. */
-  TopicDescription describeTopic() {
+  public TopicDescription describeTopic() {
     var topics = waitForResult(client.describeTopics(List.of(options.topic())).allTopicNames());
     return requireNonNull(topics.get(options.topic()));
   }
@@ -99,7 +97,7 @@ public final class TopicAdmin implements AutoCloseable {
   }
 
   /** Returns the sorted addresses of the brokers that lead the topic's partitions. */
-  List<String> fetchLeaderAddresses() {
+  public List<String> fetchLeaderAddresses() {
     return describeTopic().partitions().stream()
         .map(TopicPartitionInfo::leader)
         .filter(leader -> leader != null && !leader.isEmpty())
@@ -153,7 +151,7 @@ public final class TopicAdmin implements AutoCloseable {
   }
 
   /** Returns whether {@code topic}, which is in this cluster, has an end and was deleted. */
-  boolean isRetired(KafkaOptions topic) {
+  public boolean isRetired(KafkaOptions topic) {
     return topic.state().isBounded() && !hasTopic(topic.topic());
   }
 
@@ -189,7 +187,7 @@ public final class TopicAdmin implements AutoCloseable {
   }
 
   /** Sets the offsets of {@code consumer_group}, on a connection of its own. */
-  static void commitOffsets(KafkaOptions options, List<Long> offsets) throws IOException {
+  public static void commitOffsets(KafkaOptions options, List<Long> offsets) throws IOException {
     try (TopicAdmin admin = new TopicAdmin(options)) {
       waitForResult(
           admin
@@ -201,7 +199,7 @@ public final class TopicAdmin implements AutoCloseable {
                       partition -> new OffsetAndMetadata(offsets.get(partition.partition()))))
               .all());
     } catch (KafkaException | CompletionException e) {
-      throw new IOException(KafkaErrors.describeCause(options, e));
+      throw new IOException(options.describeCause(e));
     }
   }
 
@@ -258,7 +256,7 @@ public final class TopicAdmin implements AutoCloseable {
   /**
    * Resolves the option {@code start}. A partition without a record that late starts at its end.
    */
-  List<Long> fetchStartOffsets(int partitionCount) {
+  public List<Long> fetchStartOffsets(int partitionCount) {
     long startMillis = options.startMillis();
     if (startMillis < 0) {
       return fetchOffsets(
@@ -287,7 +285,7 @@ public final class TopicAdmin implements AutoCloseable {
    * Returns for each partition a leader epoch by which the consumer detects a later truncation
    * below its entry in {@code offsets}. The current epoch ends at or after every existing offset.
    */
-  List<Integer> fetchLeaderEpochs(List<Long> offsets) {
+  public List<Integer> fetchLeaderEpochs(List<Long> offsets) {
     List<TopicPartition> partitions = listPartitions(offsets.size());
     var ends = waitForResult(requestHighWatermarks(partitions).all());
     return partitions.stream()

@@ -1,12 +1,10 @@
-package io.epochlog.connector.kafka.source;
+package io.epochlog.connector.kafka.source.topic;
 
 import com.google.common.primitives.Longs;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.Split;
-import io.epochlog.connector.kafka.source.deadletter.PendingDeadLetters;
-import io.epochlog.connector.kafka.source.gap.TopicBaseline;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +25,7 @@ import java.util.stream.Stream;
  * @param stageEndOffsets where a job waits whose update of {@code partitions} release 0.3.0 or
  *     earlier has not finished; otherwise empty
  * @param formerEndOffsets the high watermarks of the former partitions at the last increase, if it
- *     was a {@link FixedVnodeIncrease}; otherwise empty
+ *     was a {@code FixedVnodeIncrease}; otherwise empty
  * @param largeColumns the indexes in any partition's {@code FieldHistory} at the last partition
  *     increase, because a key's large value may be in its former partition
  * @param minVersions by column index, one more than any partition's {@code SnapshotVersions} had at
@@ -60,23 +58,23 @@ public record TopicState(
     int claimedPartitionCount,
     TopicBaseline baseline,
     SkippedRecords skippedRecords) {
-  static final String TOPIC_ID = "topic_id";
-  static final String START_OFFSETS = "start_offsets";
-  static final String START_EPOCHS = "start_epochs";
-  static final String END_OFFSETS = "end_offsets";
-  static final String HISTORY_END_OFFSETS = "history_end_offsets";
+  public static final String TOPIC_ID = "topic_id";
+  public static final String START_OFFSETS = "start_offsets";
+  public static final String START_EPOCHS = "start_epochs";
+  public static final String END_OFFSETS = "end_offsets";
+  public static final String HISTORY_END_OFFSETS = "history_end_offsets";
   static final String STAGE_END_OFFSETS = "stage.end_offsets";
-  static final String FORMER_END_OFFSETS = "stage.former_end_offsets";
-  static final String LARGE_COLUMNS = "stage.large_columns";
-  static final String MIN_VERSIONS = "stage.min_versions";
-  static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
-  static final String ORDERED_OFFSETS = "stage.ordered_offsets";
-  static final String DEFERRED_END_OFFSETS = "stage.deferred_end_offsets";
-  static final String PLACEMENT_GENERATION = "placement_generation";
-  static final String CLAIMED_PARTITIONS = "stage.claimed_partitions";
+  public static final String FORMER_END_OFFSETS = "stage.former_end_offsets";
+  public static final String LARGE_COLUMNS = "stage.large_columns";
+  public static final String MIN_VERSIONS = "stage.min_versions";
+  public static final String UNCOMPARED_END_OFFSETS = "uncompared_end_offsets";
+  public static final String ORDERED_OFFSETS = "stage.ordered_offsets";
+  public static final String DEFERRED_END_OFFSETS = "stage.deferred_end_offsets";
+  public static final String PLACEMENT_GENERATION = "placement_generation";
+  public static final String CLAIMED_PARTITIONS = "stage.claimed_partitions";
 
   /** The keys that {@code job update} carries over from the stored options. */
-  static final List<String> RETAINED_KEYS =
+  public static final List<String> RETAINED_KEYS =
       Stream.concat(
               TopicBaseline.RESOLVED_KEYS.stream(),
               Stream.of(
@@ -98,7 +96,7 @@ public record TopicState(
                   TopicBaseline.ACCEPT_LOSS))
           .toList();
 
-  static TopicState parse(ConnectorOptions options) {
+  public static TopicState parse(ConnectorOptions options) {
     return new TopicState(
         options.getString(TOPIC_ID, ""),
         parseOffsets(options, START_OFFSETS),
@@ -120,7 +118,7 @@ public record TopicState(
   }
 
   /** Returns whether a job of an earlier release has ignored its barrier, as no sink needed it. */
-  boolean hasSkippedBarrier(List<Split> splits) {
+  public boolean hasSkippedBarrier(List<Split> splits) {
     return !barrierOffsets.isEmpty()
         && splits.stream()
             .anyMatch(
@@ -148,7 +146,7 @@ public record TopicState(
     PartitionPosition saved =
         split.offset().isEmpty()
             ? null
-            : PartitionPosition.decode(PendingDeadLetters.getPositionBytes(split.offset()));
+            : PartitionPosition.decode(PartitionHistory.getPositionBytes(split.offset()));
     return saved == null || saved.lossCount() < baseline.recreationLossCount()
         ? getStartPosition(Integer.parseInt(split.id()))
         : saved;
@@ -168,7 +166,7 @@ public record TopicState(
   }
 
   /** Returns whether some partition ends at a higher offset than in {@code other}. */
-  boolean endsAfter(TopicState other) {
+  public boolean endsAfter(TopicState other) {
     return endsAfter(other.endOffsets);
   }
 
