@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.epochlog.connector.kafka.common.TransactionMarkers;
 import io.epochlog.connector.kafka.source.fetch.TopicScan;
 import io.epochlog.connector.kafka.source.topic.KafkaOptions;
-import io.epochlog.connector.kafka.source.topic.OpenTransaction;
 import io.epochlog.connector.kafka.source.topic.TopicAdmin;
 import java.io.IOException;
 import java.io.InterruptedIOException;
