@@ -18,7 +18,7 @@ final class EarlyFlushTimer {
   private final EventLoop loop;
   private final Runnable flush;
   private @Nullable ScheduledTask timer;
-  private long maxLeadNanos;
+  private final long maxLeadNanos;
   private long marginNanos = MARGIN_NANOS;
   private long estimateNanos = INITIAL_ESTIMATE_NANOS;
   private long startNanos;
@@ -32,12 +32,11 @@ final class EarlyFlushTimer {
   }
 
   /**
-   * Shortens the lead for a source whose last rows of a segment are those of the flush. The lead
-   * then adds to the age of every row, and a late flush only delays the checkpoint by its lateness.
+   * Shortens the lead for a source whose last rows of a segment are those of the flush. A margin
+   * would add to the age of every row.
    */
   void shortenLead() {
     marginNanos = 0;
-    maxLeadNanos /= 2;
   }
 
   void announceBarrier(Duration delay) {
