@@ -15,6 +15,24 @@ import tools.jackson.databind.json.JsonMapper;
 
 class StatusFormatTest {
   @Test
+  void warnsOfTheCertificateThatExpiresFirst() {
+    GetStatusResponse.Builder status = GetStatusResponse.newBuilder();
+    for (int index = 0; index < 3; index++) {
+      status
+          .addNodesBuilder()
+          .setId("worker-" + index)
+          .setState("up")
+          .getVersionBuilder()
+          .getCertificateBuilder()
+          .setExpiresAtMs((3 - index) * 1000L)
+          .setExpiring(index > 0);
+    }
+
+    assertThat(StatusText.formatStatus(status.build()))
+        .contains("the certificate of worker-2 expires at 1970-01-01T00:00:01Z, and 1 more");
+  }
+
+  @Test
   void saysHowLongTheMetadataLasts() {
     assertThat(
             StatusText.formatStatus(
