@@ -1,7 +1,6 @@
 package io.epochlog.benchmarks.cluster;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.epochlog.cli.bench.EventProducer;
 import io.epochlog.cli.bench.EventTopic;
@@ -28,6 +27,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -186,8 +186,12 @@ public final class DeploymentCommand {
     List<TopicPartitionInfo> partitions;
     try (Admin admin = new Deployment(directory).createTopic().createAdmin()) {
       partitions =
-          Iterables.getOnlyElement(
-                  admin.describeTopics(List.of(EventTopic.NAME)).allTopicNames().get().values())
+          Objects.requireNonNull(
+                  admin
+                      .describeTopics(List.of(EventTopic.NAME))
+                      .allTopicNames()
+                      .get()
+                      .get(EventTopic.NAME))
               .partitions();
     }
     try (AdminClient admin = createAdminClient()) {
