@@ -355,7 +355,9 @@ class CombiningEquivalenceIT {
         while (!merger.isFinished()) {
           assertThat(merger.mergeChanges()).isTrue();
         }
-        tablesByVnode.put(vnode, merger.takeTable());
+        ChangeTable window = merger.createTable();
+        window.addChanges(merger.takeTable(), 0, Long.MAX_VALUE);
+        tablesByVnode.put(vnode, window);
       }
     }
 

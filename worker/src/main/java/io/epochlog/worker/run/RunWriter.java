@@ -42,16 +42,12 @@ public final class RunWriter {
     replicas = new ArrayList<>(target.getReplicasList());
   }
 
-  /** Adds changes to the open section, which is that of {@code vnode}. */
+  /** Adds changes to the open section, which is that of {@code vnode}. Each must fit in a row. */
   public void addChanges(int vnode, ChangeBatch changes) {
     RunCodec.BlockPosition position =
         new RunCodec.BlockPosition(target.getRunId(), vnode, sectionChangeCount);
-    try {
-      for (EncodedBlock block : codec.encodeChanges(changes, position, blockBytes)) {
-        buffer.write(block.frame().array(), 0, block.frame().limit());
-      }
-    } catch (IllegalArgumentException tooLarge) {
-      throw new RunException("a change cannot be stored: " + tooLarge.getMessage());
+    for (EncodedBlock block : codec.encodeChanges(changes, position, blockBytes)) {
+      buffer.write(block.frame().array(), 0, block.frame().limit());
     }
     sectionChangeCount += changes.getRows().getRowCount();
   }

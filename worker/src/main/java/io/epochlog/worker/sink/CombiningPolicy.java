@@ -140,7 +140,9 @@ final class CombiningPolicy {
     return tableFailureCount == MAX_TABLE_FAILURE_COUNT;
   }
 
+  /** A server that has restarted is slower at first, so the next transaction measures it again. */
   void recordOutage() {
+    changesPerNano = 0;
     sizer.recordOutage();
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sink checks that each commit has the sum of exactly the rows that its progress covers. */
@@ -145,8 +146,9 @@ class CombinedRunsTest extends SinkTaskFixture {
 
   /** The keys of one vnode alone exceed the memory. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writesEachKeyOnceIfTheKeysExceedTheMemory(boolean restarts) {
+  @CsvSource({"false, true", "true, true", "true, false"})
+  void writesEachKeyOnceIfTheKeysExceedTheMemory(boolean restarts, boolean acceptsAnyOrder) {
+    sink.acceptsKeysInAnyOrder = acceptsAnyOrder;
     log.keyCount = 1000;
     options = options.withSizes(createOptions(50_000, 1 << 30).memory(), 1, 64, 1 << 20);
     sink.refusing = true;
@@ -176,6 +178,24 @@ class CombinedRunsTest extends SinkTaskFixture {
     sink.refusing = false;
 
     assertDeliveredWithin(60);
+  }
+
+  @Test
+  void writesNoRunWithAChangeThatIsTooLargeToMerge() {
+    options = options.withSizes(createOptions(20 << 20, 1 << 30).memory(), 1, 64, 1 << 20);
+    log.keyCount = 1;
+    log.paddingBytes = 16;
+    sink.refusing = true;
+    startSinkTask();
+    log.commitEpochs(30, 100);
+    log.paddingBytes = 200_000;
+    log.commitEpochs(1, 1);
+    runForSeconds(30);
+
+    assertThat(server.runs.syncCount).isGreaterThan(1);
+    assertThat(server.runs.published).isEmpty();
+    sink.refusing = false;
+    assertDeliveredWithin(10);
   }
 
   private SinkTaskController startOutage() {

@@ -271,6 +271,30 @@ class CombiningTest extends SinkTaskFixture {
     assertThat(server.truncation.getEpochsList()).allMatch(epoch -> epoch >= 110);
   }
 
+  /** One vnode takes 2 s, which must not be taken for the overhead of a transaction. */
+  @Test
+  void commitsSteadilyWhileAServerIsUpForThirtySeconds() {
+    options = options.withSizes(options.memory(), 1 << 16, 1, 1 << 20);
+    log.keyCount = 400;
+    log.blockBytes = 1 << 20;
+    sink.changeDuration = Duration.ofMillis(5);
+    sink.refusing = true;
+    startSinkTask();
+    ingestForSeconds(70);
+
+    sink.refusing = false;
+    runForSeconds(2);
+    for (int period = 0; period < 9; period++) {
+      int commitCount = sink.commitCount;
+      runForSeconds(3);
+      assertThat(sink.commitCount).as("commits after period %d", period).isGreaterThan(commitCount);
+    }
+
+    assertThat(server.truncation.getEpochsList())
+        .filteredOn(epoch -> epoch == log.headEpoch)
+        .hasSizeGreaterThanOrEqualTo(13);
+  }
+
   private SinkTaskController commitTwoEpochsAndCombineMore() {
     SinkTaskController sinkTask = startSinkTask();
     ingestForSeconds(2);

@@ -69,6 +69,7 @@ final class ScriptedSink implements Sink {
   /** Combines groups that span vnodes, whose merged changes have no position to check. */
   boolean spansVnodes;
 
+  boolean acceptsKeysInAnyOrder;
   boolean refusingChanges;
   boolean requiringEveryRow;
   boolean hasLockConflicts;
@@ -119,6 +120,11 @@ final class ScriptedSink implements Sink {
       return Optional.of(new Aggregation(sums.columns(), true));
     }
     return combining ? Optional.of(new CombiningRule.Increment(Set.of(0))) : Optional.empty();
+  }
+
+  @Override
+  public boolean acceptsKeysInAnyOrder() {
+    return acceptsKeysInAnyOrder;
   }
 
   void failHungCalls() {
@@ -268,7 +274,12 @@ final class ScriptedSink implements Sink {
       checkAvailable();
       RowBatch rows = changes.getRows();
       for (int row = 0; row < rows.getRowCount() && !refusingChanges; row++) {
-        writtenSequences.put(rows.getVnode(row), rows.getSequence(row) + 1);
+        long end = rows.getSequence(row) + 1;
+        if (writtenSequences.merge(rows.getVnode(row), end, Math::max) != end
+            && !acceptsKeysInAnyOrder
+            && !spansVnodes) {
+          violations.add("the change at sequence " + rows.getSequence(row) + " is out of order");
+        }
         writtenSum += rows.getColumn(0).getLong(row);
         writtenChangeCount++;
         uncommittedChangeCount++;

@@ -2,9 +2,11 @@ package io.epochlog.worker.sink.backlog;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.rpc.proto.RunSection;
 import io.epochlog.worker.combine.ChangeReader;
 import io.epochlog.worker.combine.TableDefinition;
+import io.epochlog.worker.run.RunException;
 import io.epochlog.worker.run.RunWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,8 +80,7 @@ final class RunUpload {
       }
       VnodeChanges input = slice.input();
       if (requireNonNull(changes).hasChanges()) {
-        writer.addChanges(
-            input.vnode(), changes.readChanges(Long.MAX_VALUE, merge.sizes().blockBytes()));
+        writer.addChanges(input.vnode(), readBlock(changes));
       } else {
         if (slice.endsVnode()) {
           sections.add(describeSection(input));
@@ -87,6 +88,15 @@ final class RunUpload {
         slice = null;
       }
     }
+  }
+
+  private ChangeBatch readBlock(ChangeReader reader) {
+    ChangeBatch block = reader.readChanges(Long.MAX_VALUE, merge.sizes().blockBytes());
+    long byteCount = block.getRows().getVariableWidthBytes(0, block.getRows().getRowCount());
+    if (byteCount > merge.sizes().maxBlockBytes()) {
+      throw new RunException("a block of %d bytes is too large to merge".formatted(byteCount));
+    }
+    return block;
   }
 
   private RunSection.Builder describeSection(VnodeChanges input) {
