@@ -35,6 +35,7 @@ final class DegradedBlobs {
     }
   }
 
+  private static final int IDLE_BLOBS_PER_STEP = 200;
   private static final int MIN_BLOBS_PER_STEP = 1_000;
   private static final int MAX_BLOBS_PER_STEP = 5_000;
   private static final int STEPS_PER_SWEEP = 10;
@@ -65,7 +66,7 @@ final class DegradedBlobs {
   void sweepBlobs() {
     int maxCount =
         defects.isEmpty() && !nodes.mayHaveLostReplicasSince(previousSweepActiveNanos)
-            ? MIN_BLOBS_PER_STEP
+            ? countIdleBlobsPerStep()
             : Math.clamp(
                 blobs.getBlobCount() / STEPS_PER_SWEEP, MIN_BLOBS_PER_STEP, MAX_BLOBS_PER_STEP);
     int sweptCount = 0;
@@ -86,6 +87,15 @@ final class DegradedBlobs {
           defects.keySet().stream().filter(blobId -> blobs.findBlob(blobId) == null).toList();
       deletedIds.forEach(this::classifyBlob);
     }
+  }
+
+  /**
+   * The status waits for a term's first sweep, and the disk budget for one without aborted bytes.
+   */
+  private int countIdleBlobsPerStep() {
+    return hasSweptAllBlobs && abortedBytesByLogId.isEmpty() && sweptAbortedBytes.isEmpty()
+        ? IDLE_BLOBS_PER_STEP
+        : MIN_BLOBS_PER_STEP;
   }
 
   boolean hasSweptAllBlobs() {

@@ -59,6 +59,7 @@ final class ClusterController {
   private final DefaultReadBudget defaultReadBudget;
 
   private final LongPolls assignmentPolls;
+  private final WorkerJobIndex workerJobs;
   private final Map<LogId, JobController> jobsByLogId = new LinkedHashMap<>();
 
   private long lastFlushActiveNanos;
@@ -80,6 +81,7 @@ final class ClusterController {
     health = new HealthController(term, workers, blobs.getNodes(), jobsByLogId.values());
     defaultReadBudget = new DefaultReadBudget(term, blobs.getNodes()::getUpNodeCount);
     assignmentPolls = new LongPolls(term.getLoop(), this::getHeartbeatTimeout);
+    workerJobs = new WorkerJobIndex(term.getState());
     term.setAssignmentListener(this::announceAssignments);
   }
 
@@ -292,7 +294,9 @@ final class ClusterController {
     List<WriterAssignment> writers = new ArrayList<>();
     List<AssignmentPager.Reader> readers = new ArrayList<>();
     Collection<LogState> logs =
-        term.getState().getFeatureLevel().canRunJobs() ? term.getState().getLogs() : List.of();
+        term.getState().getFeatureLevel().canRunJobs()
+            ? workerJobs.listJobs(poll.getWorker().getNodeId())
+            : List.of();
     for (LogState log : logs) {
       writers.addAll(getJob(log).getWriters().listAssignments(poll.getWorker()));
       readers.addAll(getJob(log).listReaders(poll.getWorker()));
@@ -308,6 +312,7 @@ final class ClusterController {
   }
 
   private void announceAssignments() {
+    workerJobs.markStale();
     if (!isAnnouncementScheduled) {
       isAnnouncementScheduled = true;
       term.getLoop()
@@ -339,6 +344,7 @@ final class ClusterController {
     for (JobController job : List.copyOf(jobsByLogId.values())) {
       if (job.getLog().isDropped()) {
         jobsByLogId.remove(job.getLog().getId());
+        workerJobs.removeJob(job.getLog());
         job.stop();
         blobs.getNodes().findDeletions();
         term.invalidateAssignments();
