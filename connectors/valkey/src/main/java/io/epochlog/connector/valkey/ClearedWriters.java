@@ -136,7 +136,7 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
         found.existing.addAll(
             Maps.filterValues(
                     requireNonNull(group.storedEntry).fieldsByTag(),
-                    group.storedFieldNames::contains)
+                    group.requireFieldNames()::contains)
                 .keySet());
       }
     }

@@ -46,7 +46,13 @@ final class CommitPart {
   }
 
   void deleteField(byte[] key, byte[] field) {
-    deletes.addValue(List.of("HDEL", key, field));
+    deleteFields(key, List.of(field));
+  }
+
+  void deleteFields(byte[] key, List<byte[]> fields) {
+    List<Object> command = new ArrayList<>(List.of("HDEL", key));
+    command.addAll(fields);
+    deletes.addValue(command);
   }
 
   /** Assigns those of the first {@code values} that are not null to {@code fields}. */

@@ -84,7 +84,7 @@ final class DeletionGuard {
       } else {
         examineGroup(group, replayMarks);
       }
-      if (trustsCounts && group.storedFieldNames.isEmpty() && sumRules.hasAnyValues(group)) {
+      if (trustsCounts && group.requireFieldNames().isEmpty() && sumRules.hasAnyValues(group)) {
         sumRules.resetCounts(part, group, shared.countsKeys());
       }
     }
@@ -97,8 +97,8 @@ final class DeletionGuard {
     for (Group group : readSuspects(groups)) {
       // The key may have been written again since.
       if (requireNonNull(group.storedEntry).fieldsByTag().values().stream()
-              .allMatch(field -> field.isEmpty() || group.storedFieldNames.contains(field))
-          && !group.storedFieldNames.isEmpty()) {
+              .allMatch(field -> field.isEmpty() || group.requireFieldNames().contains(field))
+          && !group.requireFieldNames().isEmpty()) {
         deleteRelease(group);
       } else {
         releaseGroup(group);
@@ -191,7 +191,7 @@ final class DeletionGuard {
    * leave its entry, and the key is missing if the field of any other sink is gone.
    */
   private void examineGroup(Group group, Map<String, byte[]> replayMarks) {
-    boolean hasNoHash = group.storedFieldNames.isEmpty();
+    boolean hasNoHash = group.requireFieldNames().isEmpty();
     Map<String, String> stored = requireNonNull(group.storedEntry).fieldsByTag();
     Map<String, String> remaining = new HashMap<>(stored);
     Set<String> obsoleteCountsKeys = new TreeSet<>();
@@ -205,7 +205,7 @@ final class DeletionGuard {
               ? !sumRules.areAllFieldsNull(group)
               : !field.equals(ListEntry.NO_FIELD) && hasNoHash;
       byte[] mark =
-          group.storedFieldNames.contains(field) || listed.getKey().equals(layout.tag())
+          group.requireFieldNames().contains(field) || listed.getKey().equals(layout.tag())
               ? null
               : replayMarks.get(listed.getKey());
       if (mark != null && mark.length > 0) {

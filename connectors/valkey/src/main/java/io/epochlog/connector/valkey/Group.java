@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class Group {
   final byte[] key;
 
-  /** The value of each column of {@link RowLayout}, or null. */
+  /** The value of each column of {@link RowLayout}, or null. An upsert reads no stored value. */
   final byte[] @Nullable [] values;
 
   /** The count at each of {@link SharedState#otherCounts}, or null. */
@@ -26,8 +26,8 @@ final class Group {
   /** What remains of {@link #storedEntry} after the rules of {@link DeletionGuard}, or null. */
   @Nullable ListEntry revisedEntry;
 
-  /** The fields of all writers. They are read only if this sink has none, but should have. */
-  Set<String> storedFieldNames = Set.of();
+  /** The fields of all writers, or null if they were not read. */
+  @Nullable Set<String> storedFieldNames;
 
   /** Whether an earlier part of the commit has changed the key, which the server does not show. */
   boolean isStaged;
@@ -43,6 +43,10 @@ final class Group {
   Group(byte[] key, int columnCount) {
     this.key = key;
     values = new byte[columnCount][];
+  }
+
+  Set<String> requireFieldNames() {
+    return requireNonNull(storedFieldNames);
   }
 
   /** Returns whether the sink has neither a field nor a count for the key. */

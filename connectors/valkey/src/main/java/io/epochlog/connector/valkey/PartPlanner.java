@@ -12,9 +12,11 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SinkException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 
@@ -66,52 +68,12 @@ final class PartPlanner {
   /** Sends the reads of the groups that are not staged. The caller handles the replies. */
   ReadBatch sendReads(SharedState shared) {
     ReadBatch batch = new ReadBatch(client, shared.comparesReads() ? part : null);
-    List<CountLayouts.Location> locations = shared.otherCounts();
-    List<byte[]> fields = new ArrayList<>(layout.fields());
-    List<Integer> fieldLocationIndexes = new ArrayList<>();
-    ListMultimap<String, Integer> locationIndexesByKey = ArrayListMultimap.create();
-    for (int index = 0; index < locations.size(); index++) {
-      CountLayouts.Location location = locations.get(index);
-      if (location.countsKey() == null) {
-        fields.add(requireNonNull(location.field()).getBytes(UTF_8));
-        fieldLocationIndexes.add(index);
-      } else {
-        locationIndexesByKey.put(location.countsKey(), index);
-      }
-    }
     List<Group> groups = listGroups();
     groups.removeIf(group -> group.isStaged);
-    int fieldCount = layout.fields().size();
-    for (Group group : groups) {
-      group.otherCounts = new byte[locations.size()][];
-      batch.readFields(
-          group.key,
-          fields,
-          values -> {
-            for (int index = 0; index < values.size(); index++) {
-              if (index < fieldCount) {
-                group.values[index] = (byte[]) values.get(index);
-              } else {
-                group.otherCounts[fieldLocationIndexes.get(index - fieldCount)] =
-                    (byte[]) values.get(index);
-              }
-            }
-          });
-    }
-    for (String countsKey : locationIndexesByKey.keySet()) {
-      batch.readMetadata(
-          countsKey,
-          groups,
-          (group, text) -> {
-            List<byte[]> counts = RowLayout.splitCounts(text);
-            for (int index : locationIndexesByKey.get(countsKey)) {
-              group.otherCounts[index] =
-                  Iterables.get(counts, locations.get(index).position() - 1, null);
-            }
-          });
-    }
-    if (layout.hasCounts()) {
-      batch.readMetadata(layout.countsKey(), groups, this::assignCounts);
+    if (layout.isGrouped()) {
+      requestValues(batch, groups, shared);
+    } else {
+      requestFieldNames(batch, groups, shared);
     }
     if (filter != null) {
       batch.readMetadata(
@@ -151,6 +113,11 @@ final class PartPlanner {
         replaceValues(selectedGroups.get(index), selected.get(index));
       }
     }
+    for (Group group : changedGroups) {
+      if (!layout.isGrouped() && !group.hasDelete) {
+        deleteNullFields(group);
+      }
+    }
     guard.updateEntries(changedGroups);
     for (Group group : changedGroups) {
       // Unchanged fields are written too, in case another client has deleted the hash meanwhile.
@@ -170,6 +137,74 @@ final class PartPlanner {
   /** Completes a failure of {@link #planChanges}, once its reads are known to be consistent. */
   SinkException reportFailure(SinkException failure) {
     return stoppingGuard == null ? failure : stoppingGuard.reportMissingGroups();
+  }
+
+  private void requestValues(ReadBatch batch, List<Group> groups, SharedState shared) {
+    List<CountLayouts.Location> locations = shared.otherCounts();
+    List<byte[]> fields = new ArrayList<>(layout.fields());
+    List<Integer> fieldLocationIndexes = new ArrayList<>();
+    ListMultimap<String, Integer> locationIndexesByKey = ArrayListMultimap.create();
+    for (int index = 0; index < locations.size(); index++) {
+      CountLayouts.Location location = locations.get(index);
+      if (location.countsKey() == null) {
+        fields.add(requireNonNull(location.field()).getBytes(UTF_8));
+        fieldLocationIndexes.add(index);
+      } else {
+        locationIndexesByKey.put(location.countsKey(), index);
+      }
+    }
+    int fieldCount = layout.fields().size();
+    for (Group group : groups) {
+      group.otherCounts = new byte[locations.size()][];
+      batch.readFields(
+          group.key,
+          fields,
+          values -> {
+            for (int index = 0; index < values.size(); index++) {
+              if (index < fieldCount) {
+                group.values[index] = (byte[]) values.get(index);
+              } else {
+                group.otherCounts[fieldLocationIndexes.get(index - fieldCount)] =
+                    (byte[]) values.get(index);
+              }
+            }
+          });
+    }
+    for (String countsKey : locationIndexesByKey.keySet()) {
+      batch.readMetadata(
+          countsKey,
+          groups,
+          (group, text) -> {
+            List<byte[]> counts = RowLayout.splitCounts(text);
+            for (int index : locationIndexesByKey.get(countsKey)) {
+              group.otherCounts[index] =
+                  Iterables.get(counts, locations.get(index).position() - 1, null);
+            }
+          });
+    }
+    if (layout.hasCounts()) {
+      batch.readMetadata(layout.countsKey(), groups, this::assignCounts);
+    }
+  }
+
+  /**
+   * The names only spare a row with nulls the deletion of absent fields. The commit script could
+   * not compare them.
+   */
+  private void requestFieldNames(ReadBatch batch, List<Group> groups, SharedState shared) {
+    Set<Group> withNulls = new HashSet<>();
+    for (int index = 0; index < changes.size() && !shared.comparesReads(); index++) {
+      if (!changes.get(index).isRetraction() && changes.get(index).values().contains(null)) {
+        withNulls.add(changeGroups.get(index));
+      }
+    }
+    for (Group group : groups) {
+      if (withNulls.contains(group)) {
+        batch.readFieldNames(group);
+      } else {
+        batch.checkType(group);
+      }
+    }
   }
 
   private void assignCounts(Group group, byte @Nullable [] text) {
@@ -220,8 +255,22 @@ final class PartPlanner {
       group.revisedEntry = ListEntry.NONE;
       return;
     }
+    change.values().toArray(group.values);
+  }
+
+  /** Deletes the fields of an upsert's nulls, unless they are known to be absent. */
+  private void deleteNullFields(Group group) {
+    List<byte[]> fields = new ArrayList<>();
     for (int column = 0; column < group.values.length; column++) {
-      assignValue(group, column, change.values().get(column));
+      if (group.values[column] == null
+          && (group.storedFieldNames == null
+              || group.storedFieldNames.contains(layout.fieldNames().get(column)))) {
+        fields.add(layout.fields().get(column));
+      }
+    }
+    if (!fields.isEmpty()) {
+      part.deleteFields(group.key, fields);
+      group.hasDelete = true;
     }
   }
 
@@ -245,19 +294,14 @@ final class PartPlanner {
     }
     for (RowLayout.CountedSum sum : layout.sums()) {
       byte[] value = group.values[sum.column()];
-      if (NumberText.isZero(value) && sumRules.hasOnlyNulls(group, sum)) {
-        assignValue(group, sum.column(), null);
-      } else if (value == null) {
+      boolean isNull = NumberText.isZero(value) && sumRules.hasOnlyNulls(group, sum);
+      if (isNull && value != null) {
+        part.deleteField(group.key, layout.fields().get(sum.column()));
+        group.hasDelete = true;
+        group.values[sum.column()] = null;
+      } else if (!isNull && value == null) {
         group.values[sum.column()] = NumberText.formatInteger(0);
       }
     }
-  }
-
-  private void assignValue(Group group, int column, byte @Nullable [] value) {
-    if (value == null && group.values[column] != null) {
-      part.deleteField(group.key, layout.fields().get(column));
-      group.hasDelete = true;
-    }
-    group.values[column] = value;
   }
 }

@@ -65,6 +65,13 @@ final class ReadBatch {
     }
   }
 
+  /** Fails if the key has another type than a hash. */
+  void checkType(Group group) {
+    connection.sendCommand(Protocol.Command.HLEN, group.key);
+    handlers.add(ReadBatch::requireSuccess);
+  }
+
+  /** Sets {@link Group#storedFieldNames}. */
   void readFieldNames(Group group) {
     connection.sendCommand(Protocol.Command.HKEYS, group.key);
     handlers.add(
@@ -99,8 +106,13 @@ final class ReadBatch {
   }
 
   private static List<?> requireList(@Nullable Object reply) throws SinkException {
+    requireSuccess(reply);
+    return (List<?>) requireNonNull(reply);
+  }
+
+  private static void requireSuccess(@Nullable Object reply) throws SinkException {
     if (!(reply instanceof JedisDataException error)) {
-      return (List<?>) requireNonNull(reply);
+      return;
     }
     if (!String.valueOf(error.getMessage()).startsWith("WRONGTYPE")) {
       throw error;

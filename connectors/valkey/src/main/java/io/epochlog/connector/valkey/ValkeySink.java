@@ -81,6 +81,11 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
   }
 
   @Override
+  public boolean acceptsKeysInAnyOrder() {
+    return true;
+  }
+
+  @Override
   public boolean requiresKeyOrder() {
     return getInputRequirements().contains(InputRequirement.KEY_ORDER);
   }

@@ -11,6 +11,7 @@ import com.google.common.collect.ListMultimap;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryPlan;
@@ -20,10 +21,12 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
 
@@ -132,6 +135,25 @@ class MergeTest extends ValkeyFixture {
     assertThat(client.hmget("card:zero", "v0", "v1")).containsExactly("0", "0");
     assertThat(client.hmget("card:new", "v0", "v1")).containsExactly("5", null);
     assertThat(client.hmget("card:large", "v0", "v1")).containsExactly("2", "9223372036854775808");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"V0_5", "V0_6"})
+  void replacesAndDeletesLargeValuesWithoutReadingThem(FeatureLevel level) throws Exception {
+    String large = "x".repeat(100_000);
+    SinkDriver driver =
+        openDriver(createUpsertOptions().withFeatureLevel(level), createSchema("string", "int64"));
+    driver.addRow(0, "a", large, 1).addRow(0, "b", large, 1).addRow(0, "c", large, 1).commitRows();
+    Jedis client = openClient();
+    client.configResetStat();
+
+    driver.addRow(0, "a", "small", 2).addRow(0, "b", null, 2);
+    driver.addChange(Operation.DELETE, 0, "c", null, null).commitRows();
+
+    assertThat(client.info("stats")).containsPattern("total_net_output_bytes:\\d{1,4}\\s");
+    assertThat(List.of("a", "b", "c"))
+        .map(key -> client.hgetAll("card:" + key))
+        .containsExactly(Map.of("v0", "small", "v1", "2"), Map.of("v1", "2"), Map.of());
   }
 
   @Test
