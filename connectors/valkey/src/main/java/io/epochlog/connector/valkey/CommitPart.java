@@ -21,8 +21,6 @@ final class CommitPart {
   private final MessagePack digestEntries = new MessagePack();
   private final Map<String, List<byte[]>> metadataByKey = new HashMap<>();
   private final String digestsKey;
-  private final List<byte[][]> keyCommands = new ArrayList<>();
-  private boolean hasDeletes;
 
   CommitPart(KeySpace keySpace, int expectedKeyCount) {
     assignments = new MessagePack(EXPECTED_BYTES_PER_KEY * expectedKeyCount);
@@ -44,7 +42,6 @@ final class CommitPart {
 
   /** Deletes precede all assignments. */
   void deleteKey(byte[] key) {
-    hasDeletes = true;
     deletes.addValue(List.of("DEL", key));
   }
 
@@ -55,7 +52,6 @@ final class CommitPart {
   void deleteFields(byte[] key, List<byte[]> fields) {
     List<Object> command = new ArrayList<>(List.of("HDEL", key));
     command.addAll(fields);
-    hasDeletes = true;
     deletes.addValue(command);
   }
 
@@ -66,16 +62,14 @@ final class CommitPart {
       valueCount += values[index] == null ? 0 : 1;
     }
     if (valueCount > 0) {
-      byte[][] command = new byte[1 + 2 * valueCount][];
-      int length = 0;
-      command[length++] = key;
+      assignments.addInteger(1 + 2 * valueCount);
+      assignments.addString(key);
       for (int index = 0; index < fields.size(); index++) {
         if (values[index] != null) {
-          command[length++] = fields.get(index);
-          command[length++] = values[index];
+          assignments.addString(fields.get(index));
+          assignments.addString(values[index]);
         }
       }
-      keyCommands.add(command);
     }
   }
 
@@ -92,28 +86,7 @@ final class CommitPart {
     digestEntries.addValue(mustBeAbsent);
   }
 
-  boolean hasDeletes() {
-    return hasDeletes;
-  }
-
-  /** Removes the arguments of the {@code HSET} of each group's hash from this part. */
-  List<byte[][]> takeKeyCommands() {
-    List<byte[][]> taken = List.copyOf(keyCommands);
-    keyCommands.clear();
-    return taken;
-  }
-
-  void addKeyCommands(List<byte[][]> commands) {
-    keyCommands.addAll(commands);
-  }
-
   byte[] packCommands() {
-    for (byte[][] command : takeKeyCommands()) {
-      assignments.addInteger(command.length);
-      for (byte[] argument : command) {
-        assignments.addString(argument);
-      }
-    }
     metadataByKey.forEach(
         (hashKey, items) -> {
           for (List<byte[]> pairs : partitionFields(items)) {

@@ -15,10 +15,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
-import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Protocol;
-import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.params.ScanParams;
 import redis.clients.jedis.resps.ScanResult;
 
@@ -42,9 +40,6 @@ final class CommitScript {
      * user has that. Should a write still be refused, the part stays like one of a large commit.
      */
     COMMIT_ONLY_PART,
-
-    /** Stores the assignments to the groups' hashes as a remaining part, and keeps the lock. */
-    COMMIT_METADATA,
 
     /** Keeps the lock, and leaves the other parts to {@link KeyLock#continueCommit}. */
     COMMIT_FIRST_PART
@@ -73,7 +68,6 @@ final class CommitScript {
   private final KeyLock lock;
   private @Nullable SharedState shared;
   private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
-  private byte[] remainingPart = {};
   private boolean isRetry;
   private long scriptCount;
   private int stagedPartCount;
@@ -179,19 +173,8 @@ final class CommitScript {
     // A worker of release 0.5.0 would neither wait for the remaining parts nor apply them.
     Mode resumableMode = isLarge ? Mode.COMMIT_FIRST_PART : Mode.COMMIT_ONLY_PART;
     Mode mode = requireNonNull(shared).comparesReads() ? Mode.COMMIT_ALL_PARTS : resumableMode;
-    List<byte[][]> commands = List.of();
-    if (mode == Mode.COMMIT_ONLY_PART && !planner.getPart().hasDeletes()) {
-      mode = Mode.COMMIT_METADATA;
-      commands = planner.getPart().takeKeyCommands();
-      CommitPart remaining = new CommitPart(options.keySpace(), commands.size());
-      remaining.addKeyCommands(commands);
-      remainingPart = remaining.packCommands();
-    }
     if (!tryRunScript(mode, planner.getPart(), updates)) {
       return false;
-    }
-    if (mode == Mode.COMMIT_METADATA && !tryRunTransaction(commands)) {
-      finishLargeCommits(_ -> {});
     }
     scriptCount++;
     stagedPartCount = 0;
@@ -199,33 +182,6 @@ final class CommitScript {
     if (mode == Mode.COMMIT_FIRST_PART) {
       finishLargeCommits(_ -> {});
     }
-    return true;
-  }
-
-  /**
-   * Applies the remaining part without Lua. {@code EXEC} can run only some commands after a change
-   * of the ACL, so the stored part is deleted only once the reply has shown that all have run.
-   */
-  private boolean tryRunTransaction(List<byte[][]> commands) {
-    Connection connection = client.getConnection();
-    connection.sendCommand(Protocol.Command.WATCH, stagingKey);
-    connection.sendCommand(Protocol.Command.HLEN, stagingKey);
-    List<Object> checks = connection.getMany(2);
-    if (checks.getFirst() instanceof JedisDataException
-        || !(checks.getLast() instanceof Long fieldCount && fieldCount > 0)) {
-      client.unwatch();
-      return false;
-    }
-    connection.sendCommand(Protocol.Command.MULTI);
-    commands.forEach(command -> connection.sendCommand(Protocol.Command.HSET, command));
-    connection.sendCommand(Protocol.Command.EXEC);
-    if (!(connection.getMany(commands.size() + 2).getLast() instanceof List<?> replies)
-        || !replies.stream().allMatch(Long.class::isInstance)) {
-      return false;
-    }
-    connection.sendCommand(Protocol.Command.UNLINK, stagingKey);
-    connection.sendCommand(Protocol.Command.HDEL, scriptKeys.getFirst(), token.getBytes(UTF_8));
-    connection.getMany(2);
     return true;
   }
 
@@ -309,11 +265,7 @@ final class CommitScript {
                     Integer.toString(stagedPartCount),
                     Long.toString(rowCount))));
     Collections.addAll(
-        arguments,
-        MessagePack.packValues(progressFields),
-        part.packCommands(),
-        arbitraryKey,
-        remainingPart);
+        arguments, MessagePack.packValues(progressFields), part.packCommands(), arbitraryKey);
     Object result = Script.COMMIT.runScript(client, scriptKeys, arguments);
     if (result.equals(REVOKED)) {
       lock.recordRevocation();

@@ -35,10 +35,6 @@ end
 local trusts_prefix = mode == 'COMMIT_ONLY_PART' and has_permission('HSET', ARGV[9], '', '')
   and has_permission('HSET', staging_key, '', '')
 for _, part in ipairs(parts) do check_permissions(part, trusts_prefix) end
-if mode == 'COMMIT_METADATA' then
-  require_permission('HSET', staging_key, '', '')
-  if not has_permission('HSET', ARGV[9], '', '') then check_permissions(unpack_part(ARGV[10])) end
-end
 require_permission('HSET', progress_key, '', '')
 require_permission('HINCRBY', progress_key, '', '')
 require_permission('HDEL', locks_key, '')
@@ -61,9 +57,7 @@ for _, part in ipairs(parts) do
     error(failure)
   end
 end
-if mode == 'COMMIT_METADATA' then
-  call('HSET', staging_key, 'next_part', 1, 'part_count', 1, 'part:1', ARGV[10])
-elseif mode == 'COMMIT_FIRST_PART' then
+if mode == 'COMMIT_FIRST_PART' then
   call('HSET', staging_key, 'next_part', 2, 'part_count', staged_part_count + 1,
     'part:' .. staged_part_count + 1, ARGV[8])
 else
