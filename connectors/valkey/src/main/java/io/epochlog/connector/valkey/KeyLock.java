@@ -21,7 +21,7 @@ import redis.clients.jedis.Jedis;
  * Keeps other connections from writing keys between this connection's reads and its commit.
  *
  * <p>The server queues requests, each with the checksums of its keys. A request is granted once no
- * earlier one has a checksum in common with it. Any connection revokes a request that was not
+ * earlier one has a checksum in common with it. A waiting connection revokes a request that was not
  * renewed within its lease, and the commit script refuses to run without one. So a pause or a jump
  * of the server's clock costs only time.
  */

@@ -69,23 +69,26 @@ class ConcurrentCommitTest extends ValkeyFixture {
     assertThat(openClient().keys("card:*")).hasSize(keyCount);
   }
 
-  @Test
-  void commitsOtherKeysBesideAPausedConnection() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1_000_000_000})
+  void neitherRevokesNorWaitsForALockOnOtherKeys(int leaseMillis) throws Exception {
     SinkDriver paused = openInterruptedDriver(FeatureLevel.V0_6, 0);
     SinkDriver other = openInterruptedDriver(FeatureLevel.V0_6, 1);
+    commitRow(paused, 0, "first", 1);
+    commitRow(other, 1, "b", 1);
     Jedis client = openClient();
     interruptions.add(
         () -> {
-          // A request that never expires would block the other connection for good.
           client.eval(
               """
               local fields = redis.call('HGETALL', KEYS[1])
               local lock = cmsgpack.unpack(fields[2])
-              lock.lease_millis = 1e9
+              lock.time_millis, lock.lease_millis = lock.time_millis - 1, tonumber(ARGV[1])
               redis.call('HSET', KEYS[1], fields[1], cmsgpack.pack(lock))""",
-              1,
-              "epochlog:locks");
-          return commitRow(other, 1, "b", 2);
+              List.of("epochlog:locks"),
+              List.of(Integer.toString(leaseMillis)));
+          commitRow(other, 1, "b", 1);
+          return assertThat(client.hlen("epochlog:locks")).isOne();
         });
 
     commitRow(paused, 0, "a", 1);
