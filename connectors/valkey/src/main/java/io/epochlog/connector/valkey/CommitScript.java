@@ -25,7 +25,8 @@ import redis.clients.jedis.resps.ScanResult;
  * worker, and has {@code commit.lua} write the results with the progress.
  *
  * <p>The changes of one vnode can exceed the heap. Such a <i>large commit</i> locks all keys, and
- * stages the writes of all parts but the last in a hash, with the state of each changed key.
+ * stages the writes of all parts but the last in a hash, with the state of each key that a later
+ * part may change again.
  */
 final class CommitScript {
   /** What {@code commit.lua} does after its checks. */
@@ -68,6 +69,7 @@ final class CommitScript {
   private final KeyLock lock;
   private @Nullable SharedState shared;
   private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
+  private @Nullable RepeatedKeys repeatedKeys;
   private boolean isRetry;
   private long scriptCount;
   private int stagedPartCount;
@@ -104,8 +106,12 @@ final class CommitScript {
   /**
    * Uploads the writes of changes that the next {@link #tryCommit} applies before its own. Returns
    * false like that method.
+   *
+   * @param repeated has the keys of all parts
    */
-  boolean tryStagePart(List<Change> changes) throws SinkException, IOException {
+  boolean tryStagePart(List<Change> changes, RepeatedKeys repeated)
+      throws SinkException, IOException {
+    repeatedKeys = repeated;
     PartPlanner planner = new PartPlanner(client, options, layout, filter, changes);
     if (stagedPartCount == 0) {
       lock.selectAllKeys();
@@ -119,7 +125,7 @@ final class CommitScript {
             .add(stagingKey)
             .add("part:" + stagedPartCount)
             .add(planner.getPart().packCommands());
-    for (Group group : planner.listGroups()) {
+    for (Group group : planner.listGroups(repeated::mightRepeat)) {
       command.add(Bytes.concat(STAGED_STATE_PREFIX, group.key)).add(group.packState());
     }
     client.getConnection().executeCommand(command);
@@ -177,6 +183,7 @@ final class CommitScript {
       return false;
     }
     scriptCount++;
+    repeatedKeys = null;
     stagedPartCount = 0;
     lock.recordCommit();
     if (mode == Mode.COMMIT_FIRST_PART) {
@@ -194,7 +201,7 @@ final class CommitScript {
           abortCommit();
           return false;
         }
-        readStagedStates(planner.listGroups());
+        readStagedStates(planner.listGroups(requireNonNull(repeatedKeys)::mightRepeat));
         planner.sendReads(requireNonNull(shared)).handleReplies();
       } else if (isLarge || !tryReadBehindRequest(planner)) {
         acquireLock();

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 
@@ -59,6 +60,10 @@ final class PartPlanner {
 
   List<Group> listGroups() {
     return new ArrayList<>(groupsByKey.values());
+  }
+
+  List<Group> listGroups(Predicate<ByteString> isSelected) {
+    return new ArrayList<>(Maps.filterKeys(groupsByKey, isSelected::test).values());
   }
 
   CommitPart getPart() {

@@ -293,7 +293,7 @@ final class ValkeyConnection implements SinkConnection {
           updateFilter.flushRows();
           try {
             for (int start = 0; start < updates.size(); ) {
-              start += tryCommitVnodes(script, updates.subList(start, updates.size()));
+              start += tryCommitVnodes(script, updates.subList(start, updates.size()), null);
             }
             script.releaseDeletedKeys();
           } catch (SinkException | JedisDataException e) {
@@ -369,15 +369,18 @@ final class ValkeyConnection implements SinkConnection {
     }
   }
 
-  /** Commits the first of {@code updates}, and returns their number, or 0 after a conflict. */
-  private int tryCommitVnodes(CommitScript script, List<ProgressUpdate> updates)
+  /**
+   * Commits the first of {@code updates}, and returns their number, or 0 after a conflict.
+   *
+   * @param repeated null until the changes have turned out to need several parts
+   */
+  private int tryCommitVnodes(
+      CommitScript script, List<ProgressUpdate> updates, @Nullable RepeatedKeys repeated)
       throws IOException, SinkException {
     List<CommitScript.EntryUpdate> entries = new ArrayList<>();
     List<Change> part = new ArrayList<>();
     long partBytes = 0;
-    boolean isLarge = false;
     while (entries.size() < updates.size()
-        && !isLarge
         && Math.max(entries.size(), part.size()) < scriptItemCount
         && partBytes < partLimitBytes / 2) {
       ProgressUpdate update = updates.get(entries.size());
@@ -390,10 +393,14 @@ final class ValkeyConnection implements SinkConnection {
         // Readers must not see the state between the two rows of an update.
         if (partBytes >= partLimitBytes
             && (change.operation() != Operation.UPDATE_AFTER || partBytes >= 2 * partLimitBytes)) {
-          if (!script.tryStagePart(part)) {
+          if (repeated == null) {
+            part.clear();
+            List<ProgressUpdate> selected = updates.subList(0, entries.size());
+            return tryCommitVnodes(script, selected, findRepeatedKeys(selected));
+          }
+          if (!script.tryStagePart(part, repeated)) {
             return 0;
           }
-          isLarge = true;
           part = new ArrayList<>();
           partBytes = 0;
         }
@@ -410,6 +417,17 @@ final class ValkeyConnection implements SinkConnection {
     }
     scriptItemCount = Math.min(2 * scriptItemCount, MAX_SCRIPT_ITEM_COUNT);
     return entries.size();
+  }
+
+  private RepeatedKeys findRepeatedKeys(List<ProgressUpdate> updates) throws IOException {
+    RepeatedKeys repeated = new RepeatedKeys();
+    for (ProgressUpdate update : updates) {
+      ChangeBuffer.Reader changes = buffer.openReader(update.progress().vnode());
+      for (Change change = changes.readChange(); change != null; change = changes.readChange()) {
+        repeated.addKey(change.key());
+      }
+    }
+    return repeated;
   }
 
   private String formatEntry(VnodeProgress position) {
