@@ -2,6 +2,8 @@
 
 No sink reached the online store from which payments are scored. Only the chosen options were built, so the others have reasons and no numbers.
 
+Since 0.6.0 the worker merges the changes; see [the commit](valkey-commit.md).
+
 ## The API
 
 `Sink` and `SinkConnection` had 32 methods. Opt-in interfaces, tested with `instanceof`, would have silently disabled the overrides of compiled plug-ins, which the 0.3.0 manual asks for. So the capabilities are supertypes with default methods. A `javap` comparison with that release showed that an earlier rename had removed `FormerSink`, which two documented methods use. It is back as a view of `PredecessorSink`.

@@ -15,7 +15,9 @@
 | The first job has a row with a null, and the second has retracted its only row | null |
 | The first job has retracted its only row, and the second has a row with a null | 0 |
 
-A further count for each job would tell them apart only for later rows. Expected failure: `SumCountsTest.countsNoRowOfAJobWithOtherSumsThatSelectsTheSameRowCount`.
+A further count for each job would tell them apart only for later rows.
+
+**In 0.6.0,** a new sink gets a hash of counts for its job alone if another running job uses the default one, so a reload resets only its own. It stops if a running job with other sums selects `count(*)` under the same name. An ended job counts as continued by the new one. Counts that were mixed before stay mixed: `SumCountsTest.countsNoRowOfAJobWithOtherSumsThatHasSharedTheRowCountBefore`.
 
 **Cost.** A few more commands in each claim. Not measured.
 
