@@ -182,7 +182,8 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
     for (int index = 0; index < coordinatorCoreIndexes.size(); index++) {
       options.pinNode(new NodeId("coordinator-" + index), coordinatorCoreIndexes.get(index));
     }
-    for (String fileName : List.of("few-cores.options", "resident-heap.options")) {
+    for (String fileName :
+        List.of("few-cores.options", "resident-heap.options", "one-core-coordinator.options")) {
       Resources.readLines(Resources.getResource(LocalNode.class, fileName), UTF_8).stream()
           .filter(line -> line.startsWith("-"))
           .forEach(option -> options.addJvmOptions(Role.COORDINATOR, option));
