@@ -7,9 +7,11 @@ import io.epochlog.rpc.CoordinatorClient;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobHeartbeatRequest;
 import io.epochlog.rpc.proto.BlobHeartbeatResponse;
+import io.epochlog.rpc.proto.ReplicaLength;
 import io.epochlog.rpc.proto.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -27,6 +29,7 @@ final class HeartbeatSender {
   private final ReplicaMaintainer maintainer;
   private final CheckpointWatermarkStore watermarks;
   private final Supplier<BlobHeartbeatRequest.Builder> statusSupplier;
+  private final Set<Long> damagedBlobIds = new HashSet<>();
   private String metadataId;
   private long heartbeatNumber;
   private long inventoryToken;
@@ -73,6 +76,8 @@ final class HeartbeatSender {
                 fullInventoryNeeded
                     ? inventory.listAllLengths()
                     : inventory.listLengths(changedIds));
+    heartbeat.getReplicasList().forEach(this::recordDamage);
+    heartbeat.setNoDamagedReplica(damagedBlobIds.isEmpty());
     firstNewBlobId.ifPresent(heartbeat::setFirstNewBlobId);
     maintainer.describeRepairs(heartbeat);
     coordinator
@@ -104,6 +109,14 @@ final class HeartbeatSender {
                       inventoryRequested && problem.isEmpty() ? Duration.ZERO : interval,
                       this::sendHeartbeat);
             });
+  }
+
+  private void recordDamage(ReplicaLength replica) {
+    if (replica.getDamaged()) {
+      damagedBlobIds.add(replica.getBlobId());
+    } else {
+      damagedBlobIds.remove(replica.getBlobId());
+    }
   }
 
   /** Returns why the response does not acknowledge the heartbeat, or an empty string. */

@@ -131,6 +131,7 @@ public final class Coordinator
     Term term = new Term(loop, random, log, options, stateMachine, eventLogger);
     log.describeMove().ifPresent(term::recordEvent);
     leader = new Leader(self, term);
+    term.setTakeoverCheck(new TakeoverGate(term)::isClosed);
     scheduler = new RequestScheduler(term);
     answerGuard = new AnswerGuard(term);
     leader.start();

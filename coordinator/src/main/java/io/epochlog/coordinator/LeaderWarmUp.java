@@ -97,6 +97,7 @@ final class LeaderWarmUp {
               .setNode(Replica.newBuilder().setNodeId("blob-" + index))
               .setFailureDomain("blob-" + index)
               .setCounters(BlobNodeCounters.getDefaultInstance())
+              .setNoDamagedReplica(true)
               .setFreeBytes(1L << 40));
     }
   }

@@ -25,14 +25,12 @@ final class RequestScheduler {
   private static final Duration GATE_CHECK_INTERVAL = Duration.ofMillis(20);
 
   private final Term term;
-  private final TakeoverGate gate;
   private final RequestQueue sinkRequests = new RequestQueue(SINK_BATCH_COUNT);
   private final RequestQueue queries = new RequestQueue(QUERY_BATCH_COUNT);
   private boolean isPassScheduled;
 
   RequestScheduler(Term term) {
     this.term = term;
-    gate = new TakeoverGate(term);
     runBatches();
   }
 
@@ -54,7 +52,7 @@ final class RequestScheduler {
   }
 
   private void runBatches() {
-    isPassScheduled = !gate.isOpen();
+    isPassScheduled = term.isTakingOver();
     if (isPassScheduled) {
       term.getLoop().schedule(GATE_CHECK_INTERVAL, this::runBatches);
     } else {

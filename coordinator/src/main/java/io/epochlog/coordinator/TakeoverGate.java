@@ -9,8 +9,8 @@ import java.util.Map;
 
 /**
  * Closed while a new leader of many workers completes its first checkpoint. The {@link
- * RequestScheduler} then holds sink tasks and queries, because every message takes processor time
- * from the writers' recovery. Confined to the loop.
+ * RequestScheduler} then holds sink tasks and queries, and blob nodes keep their inventories,
+ * because every message takes processor time from the writers' recovery. Confined to the loop.
  */
 final class TakeoverGate {
   /** Well below the session timeout of a sink task. */
@@ -41,13 +41,13 @@ final class TakeoverGate {
                     .isLargeGroup(term.getState().getWorkers().size()));
   }
 
-  boolean isOpen() {
+  boolean isClosed() {
     open =
         open
             || term.isStopped()
             || term.hasElapsed(0, MAX_HOLD)
             || countAdvancedJobs() >= requiredJobCount;
-    return open;
+    return !open;
   }
 
   private long countAdvancedJobs() {

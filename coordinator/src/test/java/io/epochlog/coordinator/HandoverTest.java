@@ -10,15 +10,20 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.fake.FakeCluster;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.BlobHeartbeatRequest;
+import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.ProbeLeaderRequest;
+import io.epochlog.rpc.proto.Replica;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HandoverTest {
@@ -76,8 +81,7 @@ class HandoverTest {
     assertThat(prepared).isDone();
   }
 
-  @Test
-  void holdsSinkTaskRequestsOnlyForLimitedTimeAfterTakeoverOfManyWorkers() {
+  private void takeOverManyWorkers() {
     scripted.commitBlob(100);
     for (int index = 0; index < 40; index++) {
       scripted.sendRequest(
@@ -89,6 +93,50 @@ class HandoverTest {
     }
     scripted.runFor(Duration.ofSeconds(1));
     coordinator.startLeading();
+  }
+
+  @Test
+  void defersOnlyTheInventoriesOfIntactNodesDuringATakeover() {
+    takeOverManyWorkers();
+
+    assertThat(isInventoryRequested("intact", 1, true)).isFalse();
+    assertThat(isInventoryRequested("damaged", 1, false)).isTrue();
+    scripted.runFor(Duration.ofMillis(2200));
+    assertThat(isInventoryRequested("intact", 2, true)).isTrue();
+  }
+
+  private boolean isInventoryRequested(String nodeId, int heartbeatNumber, boolean isIntact) {
+    BlobHeartbeatRequest.Builder heartbeat =
+        BlobHeartbeatRequest.newBuilder()
+            .setNodeVersion(NodeVersions.CURRENT)
+            .setNode(Replica.newBuilder().setNodeId(nodeId))
+            .setHeartbeatNumber(heartbeatNumber)
+            .setFirstNewBlobId(1)
+            .setNoDamagedReplica(isIntact);
+    return scripted
+        .call(Request.newBuilder().setBlobHeartbeat(heartbeat))
+        .getBlobHeartbeat()
+        .getSendFullInventory();
+  }
+
+  @Test
+  void answersAPingAheadOfABurstOfSinkTaskRequests() {
+    List<CompletableFuture<Response>> polls =
+        Stream.generate(() -> Request.newBuilder().setPollLog(PollLogRequest.getDefaultInstance()))
+            .limit(1000)
+            .map(scripted::sendRequest)
+            .toList();
+
+    assertThat(scripted.sendRequest(Request.newBuilder().setPingLeader(Empty.getDefaultInstance())))
+        .isCompleted();
+    assertThat(polls.getLast()).isNotDone();
+    scripted.runFor(Duration.ofMillis(1));
+    assertThat(polls).allMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void holdsSinkTaskRequestsOnlyForLimitedTimeAfterTakeoverOfManyWorkers() {
+    takeOverManyWorkers();
 
     CompletableFuture<Response> poll =
         scripted.sendRequest(Request.newBuilder().setPollLog(PollLogRequest.getDefaultInstance()));

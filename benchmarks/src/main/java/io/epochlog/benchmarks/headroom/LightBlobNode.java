@@ -34,6 +34,7 @@ final class LightBlobNode {
             .setNodeVersion(NodeVersions.CURRENT)
             .setNode(Replica.newBuilder().setNodeId(nodeId).setAddress(address))
             .setFailureDomain(nodeId)
+            .setNoDamagedReplica(true)
             .setFreeBytes(1L << 44);
   }
 

@@ -106,7 +106,8 @@ public final class BlobNodeRegistry {
       session.offerFirstNewBlobId().ifPresent(response::setFirstNewBlobId);
     }
     return response
-        .setSendFullInventory(!session.hasInventory())
+        .setSendFullInventory(
+            !session.hasInventory() && !(session.canDeferInventory() && term.isTakingOver()))
         .setInventoryToken(session.getToken().getValue());
   }
 

@@ -61,6 +61,7 @@ final class BlobNodeSession {
   private int scanBatchSize;
   private boolean hasInventory;
   private boolean hasHadInventory;
+  private boolean isInventoryAwaited;
 
   /** Whether writers have relayed the node's status since its last complete inventory. */
   private boolean relayed;
@@ -96,8 +97,10 @@ final class BlobNodeSession {
     if (hasHadInventory) {
       heartbeat.getReplicasList().forEach(this::recordChange);
     }
-    if (heartbeat.getFullInventory()) {
+    if (heartbeat.getFullInventory() || heartbeat.getNoDamagedReplica()) {
       restoreFirstNewBlobId(heartbeat);
+    }
+    if (heartbeat.getFullInventory()) {
       lengths = HashMap.newHashMap(heartbeat.getReplicasCount());
       deletedBlobIds.clear();
       surplusBlobIds.clear();
@@ -157,8 +160,7 @@ final class BlobNodeSession {
 
   /**
    * Continues the trust of an earlier leader in the blobs of this run, so that the checkpoint of
-   * adopted writers waits for no further heartbeat. Only a full inventory shows every damaged
-   * replica.
+   * adopted writers waits for no further heartbeat. The heartbeat must show every damaged replica.
    */
   private void restoreFirstNewBlobId(BlobHeartbeatRequest inventory) {
     if (inventory.hasFirstNewBlobId()) {
@@ -176,6 +178,19 @@ final class BlobNodeSession {
     }
     token.requestConfirmation();
     return token.isConfirmed() ? OptionalLong.of(firstNewBlobId) : OptionalLong.empty();
+  }
+
+  /** Returns whether the first checkpoint of a new leader can commit without the inventory. */
+  boolean canDeferInventory() {
+    return !hasHadInventory
+        && !isInventoryAwaited
+        && lastHeartbeat.getNoDamagedReplica()
+        && lastHeartbeat.hasFirstNewBlobId();
+  }
+
+  /** Records that a checkpoint waits for the node's lengths. */
+  void awaitInventory() {
+    isInventoryAwaited = true;
   }
 
   private void recordChange(ReplicaLength replica) {

@@ -130,6 +130,7 @@ public final class ExtentVerifier {
         || session.getLength(extent.getBlobId()) >= extent.getLength()) {
       return ReplicaState.COMPLETE;
     }
+    session.awaitInventory();
     if (session.isRelayed()) {
       return ReplicaState.UNREACHABLE;
     }

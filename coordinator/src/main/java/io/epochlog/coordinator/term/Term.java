@@ -57,6 +57,7 @@ public final class Term {
   private long assignmentVersion;
   private Runnable assignmentListener = () -> {};
   private BooleanSupplier verificationCheck = () -> false;
+  private BooleanSupplier takeoverCheck = () -> false;
   private ActorCounts actorCounts;
   private boolean stopped;
 
@@ -220,6 +221,18 @@ public final class Term {
   /** Sets what tells whether this leader has ruled out a loss of metadata. */
   public void setVerificationCheck(BooleanSupplier check) {
     verificationCheck = check;
+  }
+
+  /** Sets what answers {@link #isTakingOver}. */
+  public void setTakeoverCheck(BooleanSupplier check) {
+    takeoverCheck = check;
+  }
+
+  /**
+   * Returns whether work that the first checkpoint of a large cluster does not need should wait.
+   */
+  public boolean isTakingOver() {
+    return takeoverCheck.getAsBoolean();
   }
 
   boolean isMetadataVerified() {

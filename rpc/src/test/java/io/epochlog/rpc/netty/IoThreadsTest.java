@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,9 @@ class IoThreadsTest {
           .isEqualTo(ErrorCode.FENCED);
     }
 
-    assertThat(handlerThreads).hasSize(1);
+    CompletableFuture<Thread> afterInput = new CompletableFuture<>();
+    server.getLoop().executeAfterInput(() -> afterInput.complete(Thread.currentThread()));
+    assertThat(handlerThreads).containsExactly(afterInput.join());
     server.close();
     assertThat(clients)
         .allMatch(
