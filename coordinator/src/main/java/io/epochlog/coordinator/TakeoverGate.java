@@ -16,6 +16,9 @@ final class TakeoverGate {
   /** Well below the session timeout of a sink task. */
   private static final Duration MAX_HOLD = Duration.ofSeconds(2);
 
+  /** By default, 62 jobs are as many as a large group of workers. */
+  private static final int JOBS_PER_CALLER = 2;
+
   private final Term term;
   private final Map<LogState, Epoch> startEpochs = new HashMap<>();
 
@@ -31,7 +34,10 @@ final class TakeoverGate {
         startEpochs.put(log, log.getCommittedEpoch());
       }
     }
-    boolean hasManyJobs = term.shouldBatchCheckpoints();
+    boolean hasManyJobs =
+        term.getOptions()
+            .pollTimeouts()
+            .isLargeGroup(term.getActorCounts().writingJobCount() / JOBS_PER_CALLER);
     requiredJobCount = hasManyJobs ? term.getActorCounts().writingJobCount() * 9 / 10 : 1;
     open =
         startEpochs.isEmpty()

@@ -60,7 +60,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
             Duration.ofMillis(4),
             Duration.ofMillis(100));
 
-    /** For writers, whose client learns of a new leader through {@link #addFollower}. */
+    /** For a client that learns of a new leader through {@link #addFollower}. */
     public static final Options FOLLOWER =
         new Options(
             MAX_POLL_DURATION.plusMillis(200),
@@ -70,20 +70,6 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
             Duration.ZERO,
             DEFAULT.initialRetryDelay(),
             DEFAULT.maxRetryDelay());
-
-    /**
-     * For callers that no checkpoint waits for. They find a new leader later, so that it serves the
-     * workers' heartbeats and the writers first.
-     */
-    public static final Options BACKGROUND =
-        new Options(
-            FOLLOWER.attemptTimeout(),
-            DEFAULT.probeDelay(),
-            MAX_POLL_DURATION,
-            Duration.ofSeconds(1),
-            Duration.ZERO,
-            Duration.ofMillis(50),
-            Duration.ofMillis(250));
   }
 
   /**
@@ -204,20 +190,6 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   public void addFollower(CoordinatorClient follower) {
     followers.add(follower);
     follower.searcher = this;
-  }
-
-  /**
-   * Creates a client for callers that no checkpoint waits for. It sends no probes, and follows this
-   * client to a new leader after a random delay, so that the leader serves the writers first. Any
-   * thread may call this.
-   */
-  public CoordinatorClient createBackgroundClient(
-      Endpoint clientEndpoint, ClusterConfig cluster, RandomGenerator clientRandom) {
-    CoordinatorClient client =
-        new CoordinatorClient(clientEndpoint, cluster, clientRandom, Options.BACKGROUND);
-    client.searcher = this;
-    client.targetIndex = Math.max(0, leaderIndex);
-    return client;
   }
 
   /**

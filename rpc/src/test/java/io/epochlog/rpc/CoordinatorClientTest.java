@@ -109,20 +109,6 @@ class CoordinatorClientTest {
   }
 
   @Test
-  void movesCallsOfBackgroundClientFromFrozenLeader() {
-    callForLeader(TIMEOUT).join();
-    CoordinatorClient background =
-        client.createBackgroundClient(endpoint, cluster, new SplittableRandom(2));
-    frozenId = "c2";
-    leaderId = "c1";
-
-    CompletableFuture<Response> call = runOnLoop(endpoint, () -> background.call(STATUS, TIMEOUT));
-
-    assertThat(callForLeader(TIMEOUT).join()).isEqualTo("c1");
-    assertThat(call.join().getGetStatus().getLeader()).isEqualTo("c1");
-  }
-
-  @Test
   void movesEveryOpenCallFromFrozenLeader() {
     callForLeader(TIMEOUT).join();
     frozenId = "c2";

@@ -37,9 +37,6 @@ public final class Term {
   /** With two, a checkpoint rarely waits for that of another job, and a burst is still batched. */
   private static final int SHARED_ENTRIES_IN_FLIGHT = 2;
 
-  /** By default, checkpoints are batched from 62 jobs on. */
-  private static final int JOBS_PER_CALLER = 2;
-
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ReplicatedLog log;
@@ -141,14 +138,6 @@ public final class Term {
 
   public void updateActorCounts() {
     actorCounts = ActorCounts.countActors(getState());
-  }
-
-  /**
-   * Returns whether so many jobs take checkpoints that they should share packets and log entries.
-   * See journal/decisions/many-jobs.md.
-   */
-  public boolean shouldBatchCheckpoints() {
-    return options.pollTimeouts().isLargeGroup(actorCounts.writingJobCount() / JOBS_PER_CALLER);
   }
 
   MetadataStateMachine getStateMachine() {
