@@ -265,10 +265,13 @@ class MaintenanceTest {
     List.of(2, 7).forEach(index -> sourceDisk.flipBit(1, damaged.getOffset(index) + 50));
     assertFailure(cluster.readBlob(damaged, node), ErrorCode.DATA_CORRUPT);
     cluster.waitForLength(node, 1, damaged.getOffset(2));
+    cluster.waitForHeartbeats(node);
+    assertThat(coordinator.getLastHeartbeat(node).getNoDamagedReplica()).isFalse();
 
     cluster.commandRepair(node, damaged, source, cluster.startServer(shortDisk));
     cluster.waitForLength(node, 1, damaged.content().length);
     cluster.waitForHeartbeats(node);
+    assertThat(coordinator.getLastHeartbeat(node).getNoDamagedReplica()).isTrue();
     assertThat(disk.copyDurableState().getContent(1)).isEqualTo(damaged.content());
     assertThat(disk.listOperations("commit")).hasSize(1);
   }
