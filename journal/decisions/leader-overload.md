@@ -7,10 +7,6 @@ Two kills of a one-core leader stalled all checkpoints for 24.6 s and 11.7 s at 
 nodes and 320 sink tasks. The fault comes 30 ms before a barrier. At a quota of 30%, a checkpoint of 1.5 s has 450 ms of CPU time, the election included.
 The runs had six cores of their own, on a machine whose other cores had a load average of 30 to 140. Equal runs differ by up to a third.
 
-## Results
-
-RESULTS
-
 ## What each step gained
 
 Quota 30%, a kill, one run each unless there are two figures. The steps accumulate.
@@ -69,4 +65,4 @@ A profile of the first 4 s, before these changes, had 400 ms in the leader's loo
 **Wrong guess: that a lower priority would keep the compilers out of the way.** It gained nothing. Code that the first compiler has instrumented for the second is slow,
 and stays so until the second gets the core. A better warm-up gained nothing either while both compilers ran, because 20 checkpoints of 32 workers reach only the instrumented code.
 
-STEADY
+A coordinator on one core therefore uses only the first compiler.
