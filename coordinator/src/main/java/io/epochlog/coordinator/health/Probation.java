@@ -15,6 +15,10 @@ final class Probation {
   static final int BACKOFF_FACTOR = 3;
 
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** A probe takes as much processor time as a share of the ingest. */
+  private static final long PASSING_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
   private static final int MAX_INTERVAL_SHIFT = 3;
 
   // Slow probes are noise within these limits, or a long probation would rarely end.
@@ -58,7 +62,7 @@ final class Probation {
       passing = true;
       passCount++;
       consecutiveFailureCount = 0;
-      nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+      nextProbeNanos = nowNanos + PASSING_INTERVAL_NANOS;
       return nowNanos - passingSinceNanos >= durationNanos;
     }
     passing &=

@@ -29,7 +29,10 @@ public final class Planner {
   /** The part of the mean load that every vnode is assumed to have, since load moves. */
   private static final double BASE_LOAD_FRACTION = 0.1;
 
-  /** Few actors allow only coarse moves. A new plan wins if it is better by this factor. */
+  /** Fewer actors than this allow only coarse moves. */
+  private static final int MIN_ACTORS_PER_WORKER = 3;
+
+  /** A new plan replaces such moves if it is better by this factor. */
   private static final double MIN_NEW_PLAN_GAIN = 1.25;
 
   private final List<AvailableWorker> workers;
@@ -109,7 +112,8 @@ public final class Planner {
     boolean restartsAll =
         groups.stream().mapToInt(Group::countUnits).sum() == boundaries.length - 1;
     boolean isTooCoarse =
-        !(donors.isEmpty() && receivers.isEmpty())
+        parallelism < MIN_ACTORS_PER_WORKER * workers.size()
+            && !(donors.isEmpty() && receivers.isEmpty())
             && layout.findMaxUtilization()
                 > MIN_NEW_PLAN_GAIN * layOutAllUnits(parallelism).findMaxUtilization();
     return restartsAll || isTooCoarse ? planAllGroups(parallelism) : createGroups(groups, plan);

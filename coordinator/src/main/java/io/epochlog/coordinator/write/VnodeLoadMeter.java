@@ -8,6 +8,7 @@ import io.epochlog.coordinator.term.Term;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -20,7 +21,34 @@ import java.util.stream.IntStream;
  * finds the workers that have more load than they can take.
  */
 final class VnodeLoadMeter {
-  private static final Duration WINDOW = Duration.ofSeconds(3);
+  /** The bytes of each vnode during the last one to two periods. */
+  private final class Window {
+    private final Duration period;
+    private long[] olderTotals = new long[log.getSpec().getVnodeCount()];
+    private long[] newerTotals = olderTotals;
+    private long sampledAtActiveNanos;
+
+    Window(Duration period) {
+      this.period = period;
+    }
+
+    void sampleTotals() {
+      if (term.hasElapsed(sampledAtActiveNanos, period)) {
+        sampledAtActiveNanos = term.getActiveNanos();
+        olderTotals = newerTotals;
+        newerTotals = Longs.toArray(log.getSaved().getStoredByteCounts(log.getAllVnodes()));
+      }
+    }
+
+    long getLoad(int vnode) {
+      return log.getSaved().getStoredBytes(vnode) - olderTotals[vnode];
+    }
+  }
+
+  /** Outlasts a catch-up, during which saved bytes show capacity and not input. */
+  private static final Duration PLANNING_PERIOD = Duration.ofSeconds(60);
+
+  private static final Duration OVERLOAD_PERIOD = Duration.ofSeconds(3);
 
   /** Each overload lengthens the wait for the next, since no plan can divide one hot split. */
   private static final double BACKOFF_FACTOR = 1.5;
@@ -37,39 +65,39 @@ final class VnodeLoadMeter {
   private final Term term;
   private final LogState log;
   private final WriterGroups groups;
+  private final Window planningWindow;
+  private final Window overloadWindow;
   private final Map<String, Long> saturatedSinceActiveNanos = new HashMap<>();
-  private Duration overloadDelay = WINDOW;
+  private Duration overloadDelay = OVERLOAD_PERIOD;
   private long lastSaturationActiveNanos;
-  private long[] olderTotals;
-  private long[] newerTotals;
-  private long sampledAtActiveNanos;
 
   VnodeLoadMeter(Term term, LogState log, WriterGroups groups) {
     this.term = term;
     this.log = log;
     this.groups = groups;
-    olderTotals = new long[log.getSpec().getVnodeCount()];
-    newerTotals = olderTotals;
+    planningWindow = new Window(PLANNING_PERIOD);
+    overloadWindow = new Window(OVERLOAD_PERIOD);
   }
 
   /** Records a committed epoch. */
   void recordEpoch(List<EpochCommitter.Contribution> epoch) {
-    if (term.hasElapsed(sampledAtActiveNanos, WINDOW)) {
-      sampledAtActiveNanos = term.getActiveNanos();
-      olderTotals = newerTotals;
-      newerTotals = Longs.toArray(log.getSaved().getStoredByteCounts(log.getAllVnodes()));
-    }
+    planningWindow.sampleTotals();
+    overloadWindow.sampleTotals();
     Set<String> saturatedIds =
         epoch.stream()
             .filter(contribution -> contribution.segments().getLast().isSaturated())
             .map(contribution -> contribution.group().getNodeId())
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    if (2 * saturatedIds.size() > groups.listNodeIds().size()) {
+      // In a burst, the few workers that have caught up show nothing about the plan.
+      saturatedIds.clear();
+    }
     saturatedSinceActiveNanos.keySet().retainAll(saturatedIds);
     saturatedIds.forEach(id -> saturatedSinceActiveNanos.putIfAbsent(id, term.getActiveNanos()));
     if (!saturatedIds.isEmpty()) {
       lastSaturationActiveNanos = term.getActiveNanos();
     } else if (term.hasElapsed(lastSaturationActiveNanos, BACKOFF_EXPIRY)) {
-      overloadDelay = WINDOW;
+      overloadDelay = OVERLOAD_PERIOD;
     }
   }
 
@@ -108,8 +136,8 @@ final class VnodeLoadMeter {
 
   /** Returns the load of each vnode, with a margin for those of {@code overloadedNodeIds}. */
   long[] estimateLoads(Set<String> overloadedNodeIds) {
-    long[] loads = new long[olderTotals.length];
-    Arrays.setAll(loads, this::getLoad);
+    long[] loads = new long[log.getSpec().getVnodeCount()];
+    Arrays.setAll(loads, (overloadedNodeIds.isEmpty() ? planningWindow : overloadWindow)::getLoad);
     for (String nodeId : overloadedNodeIds) {
       streamVnodes(nodeId)
           .forEach(vnode -> loads[vnode] = (long) (OVERLOAD_FACTOR * (double) loads[vnode]));
@@ -118,15 +146,11 @@ final class VnodeLoadMeter {
   }
 
   private double sumLoad(String nodeId) {
-    return (double) streamVnodes(nodeId).mapToLong(this::getLoad).sum();
+    return (double) streamVnodes(nodeId).mapToLong(overloadWindow::getLoad).sum();
   }
 
   private IntStream streamVnodes(String nodeId) {
     return groups.listGroups(nodeId).stream()
         .flatMapToInt(group -> IntStream.range(group.getVnodes().start(), group.getVnodes().end()));
-  }
-
-  private long getLoad(int vnode) {
-    return log.getSaved().getStoredBytes(vnode) - olderTotals[vnode];
   }
 }
