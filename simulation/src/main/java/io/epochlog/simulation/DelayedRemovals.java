@@ -124,7 +124,7 @@ final class DelayedRemovals implements Observer {
     SimulatedJob job = new SimulatedJob(world, JOB_NAME);
     world.addTemporaryJob(job);
     SubmitJobRequest.Builder submission = job.drawSubmission().toBuilder().clearSplitIds();
-    submission.getJobBuilder().clearSource();
+    submission.getJobBuilder().clearSource().clearMaxBarrierWaitMs();
     repeatUntilSuccess(
         Request.newBuilder().setSubmitJob(submission),
         () -> {

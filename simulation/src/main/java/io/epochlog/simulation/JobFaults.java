@@ -20,6 +20,7 @@ import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.StoreReplicas;
 import io.epochlog.simulation.model.World;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -44,6 +45,22 @@ final class JobFaults {
   }
 
   List<Fault> listFaults() {
+    List<Fault> faults = new ArrayList<>(listCommonFaults());
+    world
+        .findMaxBarrierWait()
+        .ifPresent(
+            wait ->
+                faults.add(
+                    new Fault(
+                        "wait for all writers",
+                        () ->
+                            toggleJob(
+                                (update, on) ->
+                                    update.setMaxBarrierWaitMs(on ? -1 : wait.toMillis())))));
+    return faults;
+  }
+
+  private List<Fault> listCommonFaults() {
     return List.of(
         new Fault("sink refuses", () -> setSinkMode(SimulatedSink.Mode.REFUSING)),
         new Fault("sink hangs", () -> setSinkMode(SimulatedSink.Mode.HANGING)),

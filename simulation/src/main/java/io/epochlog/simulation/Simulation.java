@@ -87,7 +87,8 @@ final class Simulation {
     hasRunFaults = model == FaultModel.RUNS;
     boolean hasSparseJob = model == FaultModel.SPARSE_JOB;
     boolean hasWorkerShortage = model == FaultModel.WORKER_SHORTAGE;
-    boolean hasWorkerFaults = model == FaultModel.WORKER_FAULT || hasWorkerShortage;
+    boolean hasWorkerFaults =
+        model == FaultModel.WORKER_FAULT || model == FaultModel.LATE_WORKER || hasWorkerShortage;
     boolean hasBlobNodeFaults = model == FaultModel.BLOB_NODE_FAULT;
     boolean hasLastingFault = hasSparseJob || hasWorkerFaults || hasBlobNodeFaults;
     boolean hasSmallDisks = model == FaultModel.SMALL_DISKS;
@@ -138,6 +139,7 @@ final class Simulation {
       world.enableOrderBarriers(/* hasKeyedSinks= */ model == FaultModel.KEY_ORDER);
       world.addObserver(new SinksKnowWhatOrdersKeys(world));
     }
+    limitBarrierWait(world, model, seed);
     recovery = new RecoveryCheck(world, cluster, admin, output);
     upgradeFaults = model == FaultModel.UPGRADE ? new UpgradeFaults(world, cluster, admin) : null;
     diskPressure = hasSmallDisks ? new DiskPressure(world, cluster, admin, recovery) : null;
@@ -150,11 +152,25 @@ final class Simulation {
             : null;
   }
 
+  /** The random faults delay few reports by much, so their jobs get short limits. */
+  private static void limitBarrierWait(World world, FaultModel model, long seed) {
+    if (model == FaultModel.LATE_WORKER) {
+      world.setMaxBarrierWait(Duration.ofMillis(50));
+    } else if (model == FaultModel.LATE_GROUPS) {
+      world.setMaxBarrierWait(
+          Duration.ofMillis(world.getDraws().drawElement(List.of(0, 0, 1, 5, 50))));
+      if (seed % 3 == 0) {
+        world.enableOrderBarriers(/* hasKeyedSinks= */ true);
+        world.addObserver(new SinksKnowWhatOrdersKeys(world));
+      }
+    }
+  }
+
   private static SimulatedCluster createCluster(World world, FaultModel model, long seed) {
     return switch (model) {
       case SPARSE_JOB -> SparseJobFaults.createCluster(world, seed);
       case RUNS -> RunFaults.createCluster(world);
-      case WORKER_FAULT, WORKER_SHORTAGE ->
+      case WORKER_FAULT, WORKER_SHORTAGE, LATE_WORKER ->
           WorkerFaults.createCluster(world, model == FaultModel.WORKER_SHORTAGE);
       case BLOB_NODE_FAULT -> BlobNodeFaults.createCluster(world);
       default -> new SimulatedCluster(world);

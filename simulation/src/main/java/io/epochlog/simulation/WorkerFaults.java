@@ -6,6 +6,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.blob.BlobTable;
 import io.epochlog.fake.FakeNetwork.LinkConditions;
+import io.epochlog.simulation.invariant.FaultsDelayNoOtherGroup;
 import io.epochlog.simulation.invariant.FaultsRestartNoOtherGroup;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedSink;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +69,7 @@ final class WorkerFaults {
   private final LastingFaults faults;
   private final Kind kind;
   private final boolean hasShortage;
+  private @Nullable FaultsDelayNoOtherGroup delays;
 
   /** Consecutive seeds have consecutive kinds of fault. */
   WorkerFaults(
@@ -166,6 +169,10 @@ final class WorkerFaults {
     FaultsRestartNoOtherGroup restarts = new FaultsRestartNoOtherGroup(world);
     world.addObserver(restarts);
     restarts.protectGroups(log, nodeId);
+    if (world.findMaxBarrierWait().isPresent() && kind.compareTo(Kind.EVERY_DISK_SLOW) < 0) {
+      delays = new FaultsDelayNoOtherGroup(world, nodeId, admin::getWallTimeMillis);
+      world.addObserver(delays);
+    }
     startFault(worker);
     if (kind.compareTo(Kind.EVERY_DISK_SLOW) >= 0) {
       requireNoAlarm(load.runFor(Duration.ofSeconds(40)));
@@ -180,6 +187,7 @@ final class WorkerFaults {
       require("ReturnNeedsNoRollback", repaired.rollbackCount() == 0, repaired);
     }
     restarts.releaseGroups();
+    stopDelayChecks();
   }
 
   /** Starts the longest probation, and returns its first seconds. */
@@ -237,9 +245,16 @@ final class WorkerFaults {
         settled);
     require("SinksKeepUp", load.areSinksCurrent(), settled);
     if (!repeats && !isFailover && draws.drawChance(0.3)) {
+      stopDelayChecks();
       cluster.consensus.startElection();
       load.runFor(Duration.ofSeconds(20));
       require("VerdictsSurviveTheLeader", !load.hasRegainedWriters(nodeId), settled);
+    }
+  }
+
+  private void stopDelayChecks() {
+    if (delays != null) {
+      delays.stopChecks();
     }
   }
 

@@ -65,7 +65,7 @@ class SimulationTest {
       case RANDOM -> LongStream.rangeClosed(1, scenario.hasExternalCheckpoints() ? 200 : 600);
       case SMALL_DISKS -> LongStream.range(0, 50);
       case BLOB_NODE_FAULT -> LongStream.range(0, 26);
-      case WORKER_FAULT -> LongStream.range(0, WorkerFaults.getKindCount());
+      case WORKER_FAULT, LATE_WORKER -> LongStream.range(0, WorkerFaults.getKindCount());
       case OVERLOADED_LEADER -> LongStream.range(0, 8);
       case WORKER_SHORTAGE -> LongStream.range(0, 1);
       case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());
@@ -78,7 +78,7 @@ class SimulationTest {
           STALE_ANSWERS,
           UPGRADE ->
           LongStream.range(0, 30);
-      case CONSUMER, KEY_ORDER, RAFT -> LongStream.range(0, 100);
+      case CONSUMER, KEY_ORDER, LATE_GROUPS, RAFT -> LongStream.range(0, 100);
     };
   }
 }

@@ -40,7 +40,7 @@ import picocli.CommandLine.Parameters;
 /** {@code epochlog job}. */
 @Command(name = "job", description = "Submit, inspect and change jobs.")
 public final class JobCommand extends AdminCommand {
-  private static final long REMOVE_READ_LIMIT = -1;
+  private static final long REMOVE_LIMIT = -1;
 
   @Command(name = "submit", description = "Create a job from a job file.")
   void submitJob(
@@ -253,19 +253,33 @@ public final class JobCommand extends AdminCommand {
       @Option(names = "--checkpoint-interval", paramLabel = "TIME", description = "Such as 5s.")
           @Nullable String interval,
       @Option(
+              names = "--max-barrier-wait",
+              paramLabel = "TIME|unlimited",
+              description = "How long an epoch waits for late writers.")
+          @Nullable String barrierWait,
+      @Option(
               names = "--retention",
               paramLabel = "TIME",
               description = "How long committed rows are kept, such as 2d.")
           @Nullable Duration retention) {
-    if (backlogCap == null && readLimit == null && interval == null && retention == null) {
+    if (backlogCap == null
+        && readLimit == null
+        && interval == null
+        && barrierWait == null
+        && retention == null) {
       throw new CommandException(
-          "pass --backlog-cap, --historical-read-limit, --checkpoint-interval or --retention");
+          "pass --backlog-cap, --historical-read-limit, --checkpoint-interval, --max-barrier-wait or --retention");
     }
     UpdateJobRequest.Builder update = createUpdate(jobName);
     if (interval != null) {
       update.setCheckpointIntervalMs(
           parseOption("--checkpoint-interval", interval, Limits::parseCheckpointInterval)
               .toMillis());
+    }
+    if (barrierWait != null) {
+      update.setMaxBarrierWaitMs(
+          parseOption("--max-barrier-wait", barrierWait, Limits::parseBarrierWait)
+              .orElse(REMOVE_LIMIT));
     }
     if (retention != null) {
       update.setRetentionMs(retention.toMillis());
@@ -276,7 +290,7 @@ public final class JobCommand extends AdminCommand {
     if (readLimit != null) {
       update.setHistoricalReadLimit(
           parseOption("--historical-read-limit", readLimit, Limits::parseReadLimit)
-              .orElse(REMOVE_READ_LIMIT));
+              .orElse(REMOVE_LIMIT));
     }
     updateJob(update, "Updated job " + jobName + ".");
     if (backlogCap != null) {

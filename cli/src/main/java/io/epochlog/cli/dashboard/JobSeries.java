@@ -55,8 +55,9 @@ final class JobSeries {
   synchronized void addDetails(JobStatus job, List<CheckpointRecord> newCheckpoints) {
     lastStatus = job;
     for (CheckpointRecord checkpoint : newCheckpoints) {
-      lastEpoch = checkpoint.getEpoch();
+      // The last checkpoints may still wait for a late writer.
       if (checkpoint.hasCompletedAtMs()) {
+        lastEpoch = checkpoint.getEpoch();
         checkpoints.add(checkpoint);
       }
     }

@@ -71,7 +71,8 @@ final class CheckpointHistogram {
             .labelValues(job.getName())
             .observe(Math.max(0, checkpoint.getCompletedAtMs() - checkpoint.getDueAtMs()) / 1e3);
       }
-      observedEpoch = checkpoint.getEpoch();
+      // The last checkpoints may still wait for a late writer.
+      observedEpoch = checkpoint.hasCompletedAtMs() ? checkpoint.getEpoch() : observedEpoch;
     }
     return observedEpoch;
   }

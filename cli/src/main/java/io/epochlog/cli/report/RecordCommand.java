@@ -112,15 +112,17 @@ public final class RecordCommand extends ClientCommand implements Callable<Integ
     recordedEvents.addAll(events);
   }
 
-  /** The last checkpoint is deferred while it may still get its completion time. */
+  /** The last checkpoints are deferred while they may still get their completion times. */
   private void recordCheckpoints(List<CheckpointRecord> checkpoints) throws IOException {
-    for (CheckpointRecord checkpoint : checkpoints) {
-      if (checkpoint.hasCompletedAtMs() || !checkpoint.equals(checkpoints.getLast())) {
-        RecordingFiles.appendLine(
-            outputDirectory.resolve(RecordingFiles.CHECKPOINTS),
-            StatusJson.formatCheckpoint(checkpoint));
-        recordedEpoch = checkpoint.getEpoch();
-      }
+    int count = checkpoints.size();
+    while (count > 0 && !checkpoints.get(count - 1).hasCompletedAtMs()) {
+      count--;
+    }
+    for (CheckpointRecord checkpoint : checkpoints.subList(0, count)) {
+      RecordingFiles.appendLine(
+          outputDirectory.resolve(RecordingFiles.CHECKPOINTS),
+          StatusJson.formatCheckpoint(checkpoint));
+      recordedEpoch = checkpoint.getEpoch();
     }
   }
 

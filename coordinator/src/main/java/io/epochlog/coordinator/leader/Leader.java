@@ -220,6 +220,7 @@ public final class Leader {
     new ConsumerRequests(term, this::getReaders).checkCommand(request);
     new QueryCheck(term.getState()).checkRequest(request);
     new PartitionIncreaseCheck(term.getState()).checkUpdate(request.getChangeJob().getUpdateJob());
+    new BarrierWaitCheck(term.getState()).checkRequest(request);
     new FileScanCheck(term.getState()).checkChange(request.getChangeJob());
     Command.Builder command = Command.newBuilder().setIdentity(request.getCommandIdentity());
     return switch (request.getBodyCase()) {

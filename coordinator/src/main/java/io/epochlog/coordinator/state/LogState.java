@@ -35,6 +35,7 @@ public final class LogState {
 
   private final LogId id;
   private final PlanState writers;
+  private final LateGroups lateGroups;
   private final SplitTable splits;
   private final VnodeCounters saved;
   private final CheckpointHistory history;
@@ -57,6 +58,7 @@ public final class LogState {
     writers =
         new PlanState(
             spec.getVnodeCount(), stored.getGeneration(), stored.getPlan(), /* hasWriters= */ true);
+    lateGroups = new LateGroups(stored.getLateGroupsList());
     splits =
         new SplitTable(
             new VnodeRange(0, spec.getVnodeCount()),
@@ -84,6 +86,7 @@ public final class LogState {
         .setInputEnded(inputEnded)
         .setGeneration(writers.getGeneration().value())
         .setPlan(writers.getPlan())
+        .addAllLateGroups(lateGroups.toRecords())
         .setCommittedEpoch(committedEpoch)
         .setNextEpoch(nextEpoch)
         .setNextDueAtMs(nextDueAtMillis)
@@ -112,6 +115,10 @@ public final class LogState {
 
   public PlanState getWriters() {
     return writers;
+  }
+
+  public LateGroups getLateGroups() {
+    return lateGroups;
   }
 
   /** Returns the number of processes or attempts that write blobs of their own. */
@@ -270,6 +277,7 @@ public final class LogState {
         "the input of job %s has ended",
         spec.getName());
     writers.startGeneration(command.getGeneration(), command.getPlan());
+    lateGroups.setGroups(Map.of());
     nextEpoch += nextEpoch == 0 ? 1 : RESERVED_EPOCH_COUNT;
   }
 

@@ -257,6 +257,7 @@ public final class MetadataStateMachine {
   private void replaceGroups(ReplaceGroups command) {
     LogState log = getLog(command.getLogId());
     RangeSet<Integer> changedVnodes = log.getWriters().replaceGroups(command.getChanges());
+    log.getLateGroups().removeGroups(changedVnodes);
     for (BlobRecord blob : state.getBlobs().listOpenBlobs(log)) {
       if (changedVnodes.contains(blob.getVnodes().getStart())) {
         state.getBlobs().closeBlob(blob.getBlobId());

@@ -25,9 +25,10 @@ public final class SegmentValidator {
   private final VnodeRange ownedVnodes;
   private final IntToLongFunction nextSequences;
 
-  /** Checks a segment of the current generation against its plan and the last checkpoint. */
-  SegmentValidator(LogState log, BlobTable blobs, ReportPhaseRequest report) {
-    this(log, blobs, report, findOwnedVnodes(report), log.getSaved()::getSequence);
+  /** Checks a segment of the current generation against its plan and {@code nextSequences}. */
+  SegmentValidator(
+      LogState log, BlobTable blobs, ReportPhaseRequest report, IntToLongFunction nextSequences) {
+    this(log, blobs, report, findOwnedVnodes(report), nextSequences);
   }
 
   @StateMachineOnly

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
 import io.epochlog.coordinator.blobs.ExtentVerifier;
+import io.epochlog.coordinator.proto.BlobRecord;
 import io.epochlog.coordinator.proto.CommandResult;
 import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.state.LogState;
@@ -15,13 +16,22 @@ import io.epochlog.coordinator.write.checkpoint.CheckpointTimer;
 import io.epochlog.coordinator.write.checkpoint.CompletionRecorder;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +41,20 @@ import org.jspecify.annotations.Nullable;
  * <p>One barrier is open at a time, so the only one that any leader can have issued beyond the last
  * checkpoint is that of {@link LogState#getNextEpoch}. It stays open while groups are replaced: the
  * others' reports still count, and a new group's first segment ends at it.
+ *
+ * <p>An epoch waits for all groups, or for at most the job's {@code max_barrier_wait} once half
+ * have reported. A late segment joins the next epoch. A barrier's checkpoint completes only when
+ * the segments of all groups are committed through it, so its latency hides no late group.
  */
 final class EpochCommitter {
   /** The segments that one group adds to an epoch. */
   record Contribution(WriterGroup group, List<WriterGroup.Segment> segments) {}
+
+  /** A late segment gets an early barrier if the next one is further away. */
+  private static final Duration MAX_LATE_SEGMENT_DELAY = Duration.ofSeconds(1);
+
+  /** A blob's record grows whenever its segments change between late and punctual. */
+  private static final int MAX_SEGMENT_RUN_COUNT = 16;
 
   private final Term term;
   private final LogState log;
@@ -44,16 +64,25 @@ final class EpochCommitter {
   private final BarrierSchedule schedule;
   private final CheckpointTimer timer;
   private final Runnable onDue;
-  private @Nullable ScheduledTask barrierTimer;
+  private @Nullable ScheduledTask dueTimer;
   private long barrierEpoch;
   private long segmentEndNanos;
   private boolean barrierOpen;
   private boolean finalBarrierIssued;
+  private boolean waitsForAllGroups;
+
+  /** When the open epoch stops waiting for late groups. */
+  private OptionalLong waitEndNanos = OptionalLong.empty();
+
+  /** The committed epochs whose barriers some group's committed segments do not cover yet. */
+  private final Queue<Long> incompleteEpochs = new ArrayDeque<>();
+
+  private final Map<WriterGroup, Long> fragmentedBlobIds = new HashMap<>();
 
   /** The groups that have not reported the open barrier. */
   private int missingCount;
 
-  /** {@code onDue} runs when a barrier may be issued. */
+  /** {@code onDue} runs when a barrier may be issued, or the wait for late groups has ended. */
   EpochCommitter(
       Term term,
       LogState log,
@@ -107,7 +136,10 @@ final class EpochCommitter {
       cancelTimer();
     }
     long waitNanos = schedule.getNanosUntilAnnouncement(groups.countGroups());
-    if (waitNanos > 0 && !isUrgent.getAsBoolean()) {
+    // Such a barrier waits for all, or a group that is always late would cause one after another.
+    boolean collectsLateSegments =
+        getNanosUntilDue() > MAX_LATE_SEGMENT_DELAY.toNanos() && hasLateSegments();
+    if (waitNanos > 0 && !collectsLateSegments && !isUrgent.getAsBoolean()) {
       scheduleTimer(waitNanos);
       return false;
     }
@@ -118,19 +150,39 @@ final class EpochCommitter {
     barrierEpoch = log.getNextEpoch().value();
     barrierOpen = true;
     finalBarrierIssued |= groups.haveSplitsEnded();
+    // The input ends only in an epoch with all groups.
+    waitsForAllGroups = collectsLateSegments || groups.haveSplitsEnded();
+    waitEndNanos = OptionalLong.empty();
     missingCount = groups.countGroups();
     return true;
   }
 
-  /** Records that {@code group} has just reported the open barrier. */
+  private boolean hasLateSegments() {
+    return !incompleteEpochs.isEmpty()
+        && groups.listGroups().stream().anyMatch(group -> !group.listFinishedSegments(0).isEmpty());
+  }
+
+  /** Records that {@code group} has just reported the last barrier. */
   void recordReport(WriterGroup group) {
+    if (!barrierOpen) {
+      return;
+    }
     missingCount--;
     timer.recordReport(group.getNodeId());
+    if (log.getSpec().hasMaxBarrierWaitMs()
+        && !waitsForAllGroups
+        && waitEndNanos.isEmpty()
+        && 2 * missingCount <= groups.countGroups()) {
+      long waitNanos = TimeUnit.MILLISECONDS.toNanos(log.getSpec().getMaxBarrierWaitMs());
+      waitEndNanos = OptionalLong.of(term.getLoop().getNanoTime() + waitNanos);
+      scheduleTimer(waitNanos);
+    }
   }
 
   /** Follows a change of the groups. Without a live one, the open barrier becomes due again. */
   void followGroups() {
     finalBarrierIssued = false;
+    fragmentedBlobIds.keySet().removeIf(WriterGroup::isFenced);
     missingCount =
         (int)
             groups.listGroups().stream().filter(group -> !group.hasReported(barrierEpoch)).count();
@@ -149,7 +201,9 @@ final class EpochCommitter {
    * confirmation of a replica. A group whose replicas have lost a segment fails.
    */
   List<Contribution> collectEpoch() {
-    if (!areReportsComplete()) {
+    boolean hasWaitEnded =
+        waitEndNanos.isPresent() && term.getLoop().getNanoTime() >= waitEndNanos.getAsLong();
+    if (!areReportsComplete() && !hasWaitEnded) {
       return List.of();
     }
     List<Contribution> epoch = new ArrayList<>();
@@ -159,7 +213,12 @@ final class EpochCommitter {
         epoch.add(new Contribution(group, segments));
       }
     }
-    return epoch.size() == groups.countGroups() ? epoch : List.of();
+    long punctualCount = epoch.stream().filter(this::isPunctual).count();
+    return punctualCount >= (hasWaitEnded ? 1 : groups.countGroups()) ? epoch : List.of();
+  }
+
+  private boolean isPunctual(Contribution contribution) {
+    return contribution.segments().getLast().getNumber() == barrierEpoch;
   }
 
   private List<WriterGroup.Segment> listConfirmedSegments(WriterGroup group) {
@@ -178,6 +237,14 @@ final class EpochCommitter {
 
   /** Replicates the result of {@link #collectEpoch}. */
   CompletableFuture<CommandResult> submitEpoch(List<Contribution> epoch) {
+    cancelTimer();
+    // No report starts another wait.
+    waitsForAllGroups = true;
+    List<WriterGroup.Segment> segments =
+        epoch.stream()
+            .flatMap(contribution -> contribution.segments().stream())
+            .sorted(Comparator.comparingLong(WriterGroup.Segment::getNumber))
+            .toList();
     CommitCheckpoint.Builder command =
         CommitCheckpoint.newBuilder()
             .setPhase(
@@ -186,17 +253,18 @@ final class EpochCommitter {
                     .setKind(PhaseKind.CHECKPOINT)
                     .setGeneration(groups.getPlanGeneration())
                     .setEpoch(barrierEpoch))
+            .setHasLateGroups(
+                epoch.size() < groups.countGroups()
+                    || segments.getFirst().getNumber() < barrierEpoch)
             .setPreviousEpoch(log.getCommittedEpoch().value())
             .setDueAtMs(schedule.getOldestDueAtMillis())
             .setNextDueAtMs(schedule.getNextDueAtMillis());
     // Concatenated protobuf messages parse as their merge.
     ByteString encoded = command.build().toByteString();
-    for (Contribution contribution : epoch) {
-      for (WriterGroup.Segment segment : contribution.segments()) {
-        command.addAllReports(segment.getReports());
-        encoded = encoded.concat(segment.getEncodedReports());
-        extents.recordGrowth(segment.listExtents());
-      }
+    for (WriterGroup.Segment segment : segments) {
+      command.addAllReports(segment.getReports());
+      encoded = encoded.concat(segment.getEncodedReports());
+      extents.recordGrowth(segment.listExtents());
     }
     return term.getSharedCommands().submitCheckpoint(command.build(), encoded);
   }
@@ -206,11 +274,33 @@ final class EpochCommitter {
     barrierOpen = false;
     for (Contribution contribution : epoch) {
       contribution.group().recordCommit(contribution.segments().getLast());
+      if (contribution.segments().getFirst().getNumber() < barrierEpoch) {
+        findFragmentedBlob(contribution);
+      }
     }
-    completions.recordCompletion(barrierEpoch);
+    incompleteEpochs.add(barrierEpoch);
+    long coveredEpoch =
+        groups.listGroups().stream().mapToLong(WriterGroup::findCoveredBarrier).min().orElseThrow();
+    while (!incompleteEpochs.isEmpty() && incompleteEpochs.element() <= coveredEpoch) {
+      completions.recordCompletion(incompleteEpochs.remove());
+    }
     timer.recordCommit(term.getActorCounts().writingJobCount());
     schedule.alignNextBarrier();
     schedule.recordCheckpoint();
+  }
+
+  private void findFragmentedBlob(Contribution contribution) {
+    for (BlobExtent extent : contribution.segments().getLast().listExtents()) {
+      BlobRecord blob = term.getState().getBlobs().findBlob(extent.getBlobId());
+      if (blob != null && blob.getSegmentRunsCount() >= MAX_SEGMENT_RUN_COUNT) {
+        fragmentedBlobIds.put(contribution.group(), blob.getBlobId());
+      }
+    }
+  }
+
+  /** Returns the last blob that {@code group} should end, to limit the size of its record. */
+  Optional<Long> findBlobToEnd(WriterGroup group) {
+    return Optional.ofNullable(fragmentedBlobIds.get(group));
   }
 
   /** Returns the time until the next barrier is due, which is not positive if it is. */
@@ -224,22 +314,22 @@ final class EpochCommitter {
   }
 
   private void scheduleTimer(long waitNanos) {
-    if (barrierTimer == null) {
-      barrierTimer =
+    if (dueTimer == null) {
+      dueTimer =
           term.getLoop()
               .schedule(
                   Duration.ofNanos(waitNanos),
                   () -> {
-                    barrierTimer = null;
+                    dueTimer = null;
                     onDue.run();
                   });
     }
   }
 
   void cancelTimer() {
-    if (barrierTimer != null) {
-      barrierTimer.cancel();
-      barrierTimer = null;
+    if (dueTimer != null) {
+      dueTimer.cancel();
+      dueTimer = null;
     }
   }
 }

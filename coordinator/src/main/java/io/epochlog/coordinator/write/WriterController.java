@@ -214,7 +214,7 @@ public final class WriterController implements WriteProtocol {
     } else if (group.getFinishedSegmentNumber() > finishedNumber
         && group.hasReported(committer.getBarrierEpoch())) {
       committer.recordReport(group);
-      if (committer.areReportsComplete()) {
+      if (committer.areReportsComplete() || !committer.isBarrierOpen()) {
         advanceState();
       }
     }
@@ -478,6 +478,7 @@ public final class WriterController implements WriteProtocol {
       WriterGroup group = getGroup(session.getId());
       long barrierEpoch = group.limitBarrier(committer.getBarrierEpoch());
       long barrierDelayNanos = committer.getSegmentEndNanos() - term.getLoop().getNanoTime();
+      committer.findBlobToEnd(group).ifPresent(response::addDegradedBlobIds);
       response
           .setBarrierEpoch(barrierEpoch)
           .setNeedsReport(!group.hasReported(barrierEpoch))

@@ -219,6 +219,11 @@ final class WriterGroup {
     return barrierEpoch <= finishedSegmentNumber;
   }
 
+  /** Returns the last barrier that this group's committed segments cover, or 0 before its first. */
+  long findCoveredBarrier() {
+    return committedTracker == null ? 0 : committedSegmentNumber;
+  }
+
   long getFinishedSegmentNumber() {
     return finishedSegmentNumber;
   }

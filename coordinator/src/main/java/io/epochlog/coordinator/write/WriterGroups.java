@@ -57,7 +57,8 @@ final class WriterGroups {
 
   /**
    * Continues the groups of an earlier leader. Only a checkpoint proves that a group has started,
-   * so those above {@code checkpointGeneration} are fenced.
+   * so those above {@code checkpointGeneration} are fenced. So are the late ones, because a writer
+   * keeps only its last report.
    */
   void adoptGroups(long checkpointGeneration) {
     followPlan(PhaseKind.RECOVERY, /* isAdoption= */ true);
@@ -65,7 +66,10 @@ final class WriterGroups {
     running = true;
     fenceGroups(
         listGroups().stream()
-            .filter(group -> group.getGeneration() > checkpointGeneration)
+            .filter(
+                group ->
+                    group.getGeneration() > checkpointGeneration
+                        || log.getLateGroups().isLate(group.getVnodes().start()))
             .toList());
   }
 

@@ -9,6 +9,9 @@ import java.util.OptionalLong;
  * IllegalArgumentException} for a wrong value.
  */
 public final class Limits {
+  /** The default of {@code max_barrier_wait}. */
+  public static final String UNLIMITED = "unlimited";
+
   private static final int MIN_CHECKPOINT_INTERVAL_MILLIS = 10;
   private static final String NO_LIMIT = "none";
 
@@ -31,6 +34,15 @@ public final class Limits {
           "expected at least " + MIN_CHECKPOINT_INTERVAL_MILLIS + "ms, but got \"" + text + "\"");
     }
     return interval;
+  }
+
+  /**
+   * Parses the milliseconds for which an epoch waits for late writers; empty for {@code unlimited}.
+   */
+  public static OptionalLong parseBarrierWait(String text) {
+    return text.equalsIgnoreCase(UNLIMITED) || text.equalsIgnoreCase(NO_LIMIT)
+        ? OptionalLong.empty()
+        : OptionalLong.of(Quantities.parseDuration(text).toMillis());
   }
 
   /** Parses bytes per second, such as {@code 50MiB} or {@code 50MiB/s}; empty for {@code none}. */

@@ -124,6 +124,7 @@ public final class JobFileParser {
         "parallelism",
         "vnodes",
         "checkpoint_interval",
+        "max_barrier_wait",
         "backlog_cap",
         "retention",
         "historical_read_limit",
@@ -146,6 +147,9 @@ public final class JobFileParser {
             .setVnodeCount(vnodeCount)
             .setCheckpointIntervalMs(checkpointInterval.toMillis())
             .setBacklogCapBytes(root.getField("backlog_cap").parseText(Limits::parseBacklogCap));
+    root.findField("max_barrier_wait")
+        .map(value -> value.parseText(Limits::parseBarrierWait))
+        .ifPresent(wait -> wait.ifPresent(job::setMaxBarrierWaitMs));
     root.findField("retention")
         .ifPresent(
             value -> job.setRetentionMs(value.parseText(Quantities::parseDuration).toMillis()));

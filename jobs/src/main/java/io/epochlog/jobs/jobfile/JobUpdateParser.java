@@ -9,6 +9,7 @@ import io.epochlog.client.connector.SourceUpdate;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.common.Formats;
+import io.epochlog.jobs.common.Limits;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.QueryPlans;
@@ -126,6 +127,11 @@ public final class JobUpdateParser {
         JobSpec::getCheckpointIntervalMs,
         JobUpdateParser::formatMillis,
         settings::setCheckpointIntervalMs);
+    compareSetting(
+        "max_barrier_wait",
+        spec -> spec.hasMaxBarrierWaitMs() ? spec.getMaxBarrierWaitMs() : -1,
+        value -> value < 0 ? Limits.UNLIMITED : formatMillis(value),
+        settings::setMaxBarrierWaitMs);
     compareSetting(
         "backlog_cap",
         JobSpec::getBacklogCapBytes,

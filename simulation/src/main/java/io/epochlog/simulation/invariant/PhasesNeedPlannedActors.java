@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
+import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.proto.ReplaceGroups;
 import io.epochlog.coordinator.proto.StartGeneration;
 import io.epochlog.core.id.VnodeRange;
@@ -21,6 +23,7 @@ import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterId;
+import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.World;
 import java.time.Duration;
 import java.util.HashMap;
@@ -64,6 +67,10 @@ public final class PhasesNeedPlannedActors extends Invariant {
       return;
     }
     PhaseId phase = command.getCommitCheckpoint().getPhase();
+    if (command.getCommitCheckpoint().getHasLateGroups()) {
+      checkLateGroups(command.getCommitCheckpoint());
+      return;
+    }
     Multiset<PlacedActor> reported = HashMultiset.create();
     for (ReportPhaseRequest report : command.getCommitCheckpoint().getReportsList()) {
       require(
@@ -77,6 +84,41 @@ public final class PhasesNeedPlannedActors extends Invariant {
         "the %d reported actors of epoch %d are not those of its plan",
         reported.size(),
         phase.getEpoch());
+  }
+
+  /**
+   * Each segment must have all actors of one planned group. Real workers send one report for it.
+   */
+  private void checkLateGroups(CommitCheckpoint command) {
+    PhaseId phase = command.getPhase();
+    require(
+        world.findMaxBarrierWait().isPresent(),
+        "epoch %d has late groups, but its job has no max_barrier_wait",
+        phase.getEpoch());
+    Multiset<PlacedActor> planned =
+        plans.getOrDefault(new GenerationKey(phase), ImmutableMultiset.of());
+    Multiset<PlacedActor> reported = HashMultiset.create();
+    for (ReportPhaseRequest report : command.getReportsList()) {
+      Multiset<PlacedActor> group =
+          Multisets.filter(
+              planned,
+              placed ->
+                  placed.generation() == report.getPhase().getGeneration()
+                      && placed.worker().equals(report.getWorker()));
+      require(
+          report.getPhase().getEpoch() <= phase.getEpoch()
+              && group.equals(ImmutableMultiset.copyOf(placeActors(report))),
+          "the actors of segment %d in epoch %d are not those of a planned group",
+          report.getPhase().getEpoch(),
+          phase.getEpoch());
+      reported.addAll(group);
+    }
+    if (!reported.containsAll(planned)) {
+      world.recordCoverage(Coverage.EPOCH_OMITTED_LATE_GROUP);
+    }
+    if (reported.size() > reported.elementSet().size()) {
+      world.recordCoverage(Coverage.EPOCH_HAD_SEVERAL_SEGMENTS_OF_A_GROUP);
+    }
   }
 
   @Override

@@ -110,6 +110,7 @@ public final class SimulatedJob {
             .setCheckpointIntervalMs(draws.drawMagnitude(150, 1000))
             .setBacklogCapBytes(drawBacklogCap())
             .setRetentionMs(draws.drawChance(0.2) ? 0 : draws.drawMagnitude(200, 10_000));
+    world.findMaxBarrierWait().ifPresent(wait -> spec.setMaxBarrierWaitMs(wait.toMillis()));
     spec.getSchemaBuilder()
         .addColumns(ColumnMessage.newBuilder().setName("id").setType("int64"))
         .addColumns(ColumnMessage.newBuilder().setName("padding").setType("bytes"))

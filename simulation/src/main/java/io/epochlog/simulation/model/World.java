@@ -7,12 +7,14 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.MetadataStateMachine;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class World {
   private @Nullable String violation;
   private boolean hasOrderBarriers;
   private boolean hasKeyedSinks;
+  private @Nullable Duration maxBarrierWait;
 
   /** Creates a world without nodes or jobs. */
   public World(long seed) {
@@ -137,6 +140,15 @@ public final class World {
   public void enableOrderBarriers(boolean hasKeyedSinks) {
     hasOrderBarriers = true;
     this.hasKeyedSinks = hasKeyedSinks;
+  }
+
+  /** Gives every later job this {@code max_barrier_wait}. */
+  public void setMaxBarrierWait(Duration wait) {
+    maxBarrierWait = wait;
+  }
+
+  public Optional<Duration> findMaxBarrierWait() {
+    return Optional.ofNullable(maxBarrierWait);
   }
 
   /** Returns whether {@link #enableOrderBarriers} was called. */

@@ -97,7 +97,7 @@ final class RecordedJob implements AutoCloseable {
     String jobText =
         """
         {name: %s, parallelism: %s, vnodes: %s, backlog_cap: %s, checkpoint_interval: %sms,
-         retention: %sms,
+         max_barrier_wait: %s, retention: %sms,
          schema: {key: [split], columns: %s},
          source: {%s},
          sinks: %s}
@@ -108,6 +108,7 @@ final class RecordedJob implements AutoCloseable {
                 VNODE_COUNT,
                 BACKLOG_CAP_BYTES,
                 workload.getCheckpointInterval().toMillis(),
+                workload.getMaxBarrierWait(),
                 retention.toMillis(),
                 Lists.transform(
                     ChainedSourceFactory.SCHEMA.columns(),

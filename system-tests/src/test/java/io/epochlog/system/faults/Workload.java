@@ -18,6 +18,9 @@ final class Workload {
       description = "As in a job file. A run can have at most 10,000 checkpoints.")
   private String checkpointInterval = "1s";
 
+  @Option(names = "--max-barrier-wait", description = "As in a job file.")
+  private String maxBarrierWait = "unlimited";
+
   @Option(
       names = "--retention",
       description = "As in a job file. By default it is short, so that deletions begin at once.")
@@ -49,6 +52,10 @@ final class Workload {
 
   Duration getCheckpointInterval() {
     return Quantities.parseDuration(checkpointInterval);
+  }
+
+  String getMaxBarrierWait() {
+    return maxBarrierWait;
   }
 
   Optional<Duration> findRetention() {

@@ -108,6 +108,12 @@ public final class JobCommands {
     if (update.hasCheckpointIntervalMs()) {
       spec.setCheckpointIntervalMs(update.getCheckpointIntervalMs());
     }
+    if (update.hasMaxBarrierWaitMs()) {
+      spec.setMaxBarrierWaitMs(update.getMaxBarrierWaitMs());
+      if (update.getMaxBarrierWaitMs() < 0) {
+        spec.clearMaxBarrierWaitMs();
+      }
+    }
     if (update.hasRetentionMs()) {
       spec.setRetentionMs(update.getRetentionMs());
     }
