@@ -1,10 +1,13 @@
 package io.epochlog.system.faults;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
 import io.epochlog.core.block.BlockDecoder;
+import io.epochlog.core.block.BlockTag;
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.frame.FrameHeader;
 import io.epochlog.core.frame.FrameType;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -32,7 +36,7 @@ final class BlobWatcher {
   /** A listing of several disks is not atomic, so one listing can miss a replica that moves. */
   private static final int ABSENT_SCAN_COUNT = 2;
 
-  private record Block(long epoch, int checksum, BitSet vnodes) {}
+  private record Block(long epoch, int checksum, BitSet vnodes, Observation.WrittenRow firstRow) {}
 
   private static final class Contents {
     private final SequencedMap<Block, Long> endOffsets = new LinkedHashMap<>();
@@ -54,6 +58,9 @@ final class BlobWatcher {
 
   /** The number of blobs that have ever held each block. */
   private final Multiset<Block> copyCounts = HashMultiset.create();
+
+  /** By split and generation, the lowest index of a written row. */
+  private final Map<Long, NavigableMap<Long, Long>> firstIndexes = new HashMap<>();
 
   private final BlockDecoder decoder = new BlockDecoder();
   private final RowBatch rows = new RowBatch(ChainedSourceFactory.SCHEMA);
@@ -107,24 +114,51 @@ final class BlobWatcher {
   private List<Observation.Deletion> findLostRows(String blobName, Contents deleted) {
     List<Observation.Deletion> deletions = new ArrayList<>();
     Map<Long, BitSet> lostRows = new TreeMap<>();
-    Long laterEpoch = null;
+    Block laterBlock = null;
     long committedLength = committedLengths.getOrDefault(blobName, 0L);
     for (Map.Entry<Block, Long> copy : deleted.endOffsets.reversed().entrySet()) {
       Block block = copy.getKey();
-      if (copy.getValue() <= committedLength
-          || blobs.entrySet().stream()
-              .noneMatch(other -> mayHoldCommittedCopy(other.getKey(), other.getValue(), block))) {
+      Map<Long, BitSet> blockRows = Map.of(block.epoch(), block.vnodes());
+      if (copy.getValue() <= committedLength) {
         lostRows.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
-      } else if (laterEpoch != null) {
+      } else if (blobs.entrySet().stream()
+          .noneMatch(other -> mayHoldCommittedCopy(other.getKey(), other.getValue(), block))) {
+        deletions.add(new Observation.Deletion(blobName, blockRows, null, block.firstRow()));
+      } else if (laterBlock != null) {
         deletions.add(
-            new Observation.Deletion(blobName, Map.of(block.epoch(), block.vnodes()), laterEpoch));
+            new Observation.Deletion(
+                blobName, blockRows, laterBlock.epoch(), laterBlock.firstRow()));
       }
       if (copyCounts.count(block) == 1) {
-        laterEpoch = block.epoch();
+        laterBlock = block;
       }
     }
     deletions.add(new Observation.Deletion(blobName, lostRows));
     return deletions;
+  }
+
+  /**
+   * Returns whether a later generation has started at or before {@code row}, which was therefore
+   * not saved. Its segment's number does not show that, because the other groups may commit that
+   * epoch.
+   */
+  boolean isReplayed(Observation.WrittenRow row) {
+    return requireNonNull(firstIndexes.get(row.split()))
+        .tailMap(row.generation(), false)
+        .values()
+        .stream()
+        .anyMatch(firstIndex -> firstIndex <= row.splitIndex());
+  }
+
+  /** Records the decoded rows, and returns the first. */
+  private Observation.WrittenRow recordRows(long generation) {
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      firstIndexes
+          .computeIfAbsent(rows.getColumn(0).getLong(row), _ -> new TreeMap<>())
+          .merge(generation, rows.getColumn(1).getLong(row), Math::min);
+    }
+    return new Observation.WrittenRow(
+        generation, rows.getColumn(0).getLong(0), rows.getColumn(1).getLong(0));
   }
 
   private boolean mayHoldCommittedCopy(String blobName, Contents contents, Block block) {
@@ -142,10 +176,15 @@ final class BlobWatcher {
         FrameHeader frame = Frames.verifyFrame(bytes, offset);
         if (frame.type() == FrameType.BLOCK) {
           rows.clear();
-          long epoch = decoder.decodeBlock(bytes, offset, rows).tag().segmentNumber();
+          BlockTag tag = decoder.decodeBlock(bytes, offset, rows).tag();
           BitSet vnodes = new BitSet();
           IntStream.range(0, rows.getRowCount()).map(rows::getVnode).forEach(vnodes::set);
-          Block block = new Block(epoch, frame.checksum(), vnodes);
+          Block block =
+              new Block(
+                  tag.segmentNumber(),
+                  frame.checksum(),
+                  vnodes,
+                  recordRows(tag.generation().value()));
           if (contents.endOffsets.putIfAbsent(block, contents.scannedBytes + frame.getFrameBytes())
               == null) {
             copyCounts.add(block);

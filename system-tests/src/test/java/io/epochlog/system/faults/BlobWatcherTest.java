@@ -29,7 +29,7 @@ class BlobWatcherTest {
 
   @BeforeEach
   void writeResentBlock() throws IOException {
-    byte[] frame = encodeBlock();
+    byte[] frame = encodeBlock(1, 5);
     Files.createDirectory(directory.resolve("blobs"));
     Files.write(getBlobFile(1), frame);
     Files.write(getBlobFile(2), frame);
@@ -67,6 +67,18 @@ class BlobWatcherTest {
     assertThat(deleteBlob(2)).containsExactly(EPOCH);
   }
 
+  @Test
+  void takesARowForAbortedOnlyIfALaterGenerationHasStartedAtOrBeforeIt() throws IOException {
+    Observation.WrittenRow row = new Observation.WrittenRow(1, 0, 5);
+    Files.write(getBlobFile(3), encodeBlock(2, 6));
+    watcher.scanDisks();
+    assertThat(watcher.isReplayed(row)).isFalse();
+
+    Files.write(getBlobFile(4), encodeBlock(3, 5));
+    watcher.scanDisks();
+    assertThat(watcher.isReplayed(row)).isTrue();
+  }
+
   private void listCommittedCopy() throws IOException {
     watcher.recordListing(EPOCH, Map.of(2L, Files.size(getBlobFile(2))));
   }
@@ -84,16 +96,16 @@ class BlobWatcherTest {
     return directory.resolve("blobs/" + blobId + ".blob");
   }
 
-  private static byte[] encodeBlock() {
+  private static byte[] encodeBlock(long generation, long splitIndex) {
     RowBatch rows = new RowBatch(ChainedSourceFactory.SCHEMA);
     rows.beginRow()
         .setLong(0, 0)
-        .setLong(1, 0)
+        .setLong(1, splitIndex)
         .setLong(2, 0)
         .setLong(3, 0)
         .setString(4, "")
         .endRow(Operation.INSERT, 0);
-    BlockTag tag = new BlockTag(new LogId(new UUID(1, 1)), new Generation(1), EPOCH);
+    BlockTag tag = new BlockTag(new LogId(new UUID(1, 1)), new Generation(generation), EPOCH);
     ByteBuffer frame =
         new BlockEncoder()
             .encodeBlocks(rows, tag, new VnodeRange(0, 1), new long[1], 1024)

@@ -21,11 +21,24 @@ sealed interface Observation {
    * A blob that is on no disk any more, and by epoch the vnodes whose rows went with it.
    *
    * @param requiredEpoch if set, the rows are known to be the committed copy only if it was saved
+   * @param requiredRow if set, they are known to be committed only if no later generation replays
+   *     it
    */
-  record Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch, @Nullable Long requiredEpoch)
+  record Deletion(
+      String blobName,
+      Map<Long, BitSet> vnodesByEpoch,
+      @Nullable Long requiredEpoch,
+      @Nullable WrittenRow requiredRow)
       implements Observation {
     Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch) {
       this(blobName, vnodesByEpoch, null);
     }
+
+    Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch, @Nullable Long requiredEpoch) {
+      this(blobName, vnodesByEpoch, requiredEpoch, null);
+    }
   }
+
+  /** A row of a split, and the generation that has written it to a blob. */
+  record WrittenRow(long generation, long split, long splitIndex) {}
 }

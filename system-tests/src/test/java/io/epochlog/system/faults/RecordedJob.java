@@ -147,6 +147,10 @@ final class RecordedJob implements AutoCloseable {
         admin.getHistory(NAME, 0).stream()
             .collect(Collectors.toMap(CheckpointRecord::getEpoch, CheckpointRecord::getRowCount));
     for (SinkHistory history : histories) {
+      // An engine's later attempt does not fence an earlier one, so it proves nothing.
+      if (workload.getSource() != SourceKind.EXTERNAL) {
+        history.removeAbortedDeletions(blobWatcher::isReplayed);
+      }
       history.checkPromises(
           new HistoryChecker(
               checkpointRowCounts, workload.getSource().createVnodeMapping(workload)),

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** What was observed of one sink and of its log. */
@@ -62,6 +63,17 @@ final class SinkHistory {
     }
     observations.addAll(index, deletions);
     observationNanos.addAll(index, Collections.nCopies(deletions.size(), releaseNanos));
+  }
+
+  /**
+   * Forgets the deletions of rows that were never saved. No deletion may be recorded afterwards.
+   */
+  void removeAbortedDeletions(Predicate<Observation.WrittenRow> isReplayed) {
+    observations.removeIf(
+        observation ->
+            observation instanceof Observation.Deletion deletion
+                && deletion.requiredRow() != null
+                && isReplayed.test(deletion.requiredRow()));
   }
 
   void recordProgress() throws SQLException, IOException {
