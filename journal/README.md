@@ -10,6 +10,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Block encoding](decisions/block-encoding.md)
 - [Protecting checkpoints during a catch-up](decisions/catch-up-protection.md)
 - [Readers fetch only the sections with their columns](decisions/column-sections.md)
+- [Combined runs](decisions/combined-runs.md)
 - [Combining by key](decisions/combining.md)
 - [Start-up time of client commands](decisions/command-start-up.md)
 - [Connector isolation](decisions/connector-isolation.md)
@@ -52,11 +53,13 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Keys beyond memory](decisions/keys-beyond-memory.md)
 - [Lanes: ownership, boundaries and balancing](decisions/lane-balancing.md)
 - [A late writer: roll back all, or hand over its splits](decisions/late-writer.md)
+- [A leader that gets slower, and never worse](decisions/leader-overload.md)
 - [Assumptions about libraries, and unsafe defaults](decisions/library-assumptions.md)
 - [Finding and stopping the nodes of a local cluster](decisions/local-cluster.md)
 - [Fewer blobs, and not smaller records, hold a 13-hour outage](decisions/long-outage-metadata.md)
 - [500 jobs on a coordinator with one core](decisions/many-jobs.md)
 - [Memory budget of a worker](decisions/memory-budget.md)
+- [Limits on jobs and blobs in the coordinators' heap](decisions/metadata-limits.md)
 - [Missing sink progress](decisions/missing-sink-progress.md)
 - [Names and packages](decisions/names-and-packages.md)
 - [Writers never infer a delete](decisions/no-inferred-deletes.md)
@@ -67,6 +70,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A catch-up after a restart](decisions/pipelined-catch-up.md)
 - [Planned restarts, a larger group and stalled links](decisions/planned-restarts.md)
 - [Keyed PostgreSQL writes from sorted arrays](decisions/postgres-arrays.md)
+- [Updating PostgreSQL rows by ctid](decisions/postgres-row-ids.md)
 - [Read path](decisions/read-path.md)
 - [Reads yield to writes locally](decisions/reads-yield-to-writes.md)
 - [Avro, Protobuf, Debezium and one mapping](decisions/record-formats.md)
@@ -78,6 +82,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
 - [Review of the tests that changed after release 0.4.0](decisions/review-of-tests-changed-in-0.5.0.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
+- [Showing dead letters, and renewing certificates and passwords](decisions/silent-harm.md)
 - [Simulator](decisions/simulator.md)
 - [A sink's query](decisions/sink-queries.md)
 - [A slow replica](decisions/slow-replica.md)
@@ -89,17 +94,22 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Audit of the state machine against release 0.4.0](decisions/state-machine-audit-0.5.0.md)
 - [Rolling upgrades start from the previous release only](decisions/supported-upgrades.md)
 - [A SQL target records its writers](decisions/table-ownership.md)
+- [Blob nodes serve tail reads from memory](decisions/tail-reads-from-memory.md)
 - [Progress on every attempt](decisions/transaction-size.md)
 - [Transport](decisions/transport.md)
 - [A new job is refused if neither side checks its key order](decisions/unchecked-plug-ins.md)
 - [Unspent read budget](decisions/unspent-read-budget.md)
+- [Valkey's commit: merge in the worker, write in a script](decisions/valkey-commit.md)
+- [Valkey's layout, with room for windows, expiry, averages and `shard_by: group_key`](decisions/valkey-layout.md)
 - [The Valkey sink, and the split of the sink API](decisions/valkey-sink.md)
 - [Tests that were weakened after a failure](decisions/weakened-tests.md)
+- [One exchange for each worker and checkpoint](decisions/worker-exchange.md)
 - [Judging workers by their work](decisions/worker-health.md)
 - [Warming up a new worker](decisions/worker-warm-up.md)
 - [The write path](decisions/write-path.md)
 - [A new leader adopts the writers](decisions/writer-adoption.md)
 - [One control path for internal and external writers](decisions/writer-control-path.md)
+- [Writer groups](decisions/writer-groups.md)
 - [Each external checkpoint states its key mapping](decisions/writer-key-mappings.md)
 - [Writing without a zone](decisions/zones.md)
 
@@ -489,6 +499,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [An added column bypassed the check for moved keys](bugs/kafka/rejected-records-escape-key-check.md)
 - [A late sink got rows that were not saved under its requirements](bugs/kafka/sink-add-after-growth.md)
 - [A Kafka sink in mode append moved keys at a reconnection](bugs/kafka/sink-append-moves-keys.md)
+- [The Kafka sink met three limits of its brokers](bugs/kafka/sink-broker-limits.md)
 - [A Kafka sink under a read quota did not resume](bugs/kafka/sink-claim-exceeds-timeout.md)
 - [A lost commit marker let the next abort discard committed records](bugs/kafka/sink-commit-marker-lost.md)
 - [A Kafka sink never resumed after a long outage](bugs/kafka/sink-fencing-never-ends.md)
@@ -555,8 +566,8 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A Valkey sum restarts at 0 after another client deletes its hash (open)](bugs/queries/deleted-valkey-hash.md)
 - [An upsert stopped at rows that its filter excluded](bugs/queries/filtered-key-stops-upsert.md)
 - [A filtered row with a null version deleted its key](bugs/queries/filtered-null-version.md)
-- [Two jobs with different sums share a SQL table's row count (open)](bugs/queries/jobs-share-a-row-count.md)
-- [`last` keeps the value of a retracted row (open)](bugs/queries/last-keeps-retracted-value.md)
+- [Two jobs with different sums share a SQL table's row count](bugs/queries/jobs-share-a-row-count.md)
+- [`last` keeps the value of a retracted row](bugs/queries/last-keeps-retracted-value.md)
 - [A lone `UPDATE_AFTER` counts twice in a grouped sink (open)](bugs/queries/lone-update-after.md)
 - [A replacement confused a sum of zero with null in a SQL table](bugs/queries/replacement-restarts-counts.md)
 
@@ -675,10 +686,12 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Two jobs listed overlapping shards](bugs/sql/shard-lists-that-overlap.md)
 - [A new sharded sink opened many connections](bugs/sql/sharded-sink-connection-storm.md)
 - [The log released rows that only a former primary had](bugs/sql/silent-host-releases-rows.md)
+- [A long-lived sink obstructed its server's vacuum](bugs/sql/sink-obstructs-vacuum.md)
 - [Ten sinks take all connections of a server](bugs/sql/sinks-exhaust-server-connections.md)
 - [A statement that outlasted `timeout` was repeated forever](bugs/sql/slow-statement-repeats-forever.md)
 - [Two gaps in the fixes to the PostgreSQL sink](bugs/sql/sql-fix-gaps.md)
 - [SQLite took an equal float version for an older one](bugs/sql/sqlite-float-versions.md)
+- [A standby throttled a healthy job, and its wait had no cause](bugs/sql/standby-throttles-job.md)
 - [PostgreSQL kept executing a paused sink's statement](bugs/sql/statement-outlasts-pause.md)
 - [A replacement missed its predecessor's progress, or trusted an outdated one](bugs/sql/successor-misreads-progress.md)
 - [Transaction pooling failed obscurely, and leaked settings](bugs/sql/transaction-pooling.md)
