@@ -32,7 +32,7 @@ The sink's check excuses every move across a barrier, so a wrong barrier hides a
 
 **After a partition increase** the barrier is at the saved offsets, which all precede the increase. A barrier at the end offsets of the time of the update was rejected: from 4 to 6 partitions, moved keys' new records are in old partitions too, and a job that had caught up would stop. There is no barrier if a partition knew of unread records, or if the job had read past the increase.
 
-That rests on the stop at the increase. It asked five brokers and gave up on a silent one after 1 s. Now it asks all, and waits until a silent broker is fenced. The price is a pause of all partitions for `broker.session.timeout.ms` when a broker crashes. A mark for unconfirmed records in the offset would avoid the pause, but needs a scan of keys at the update.
+That rests on the stop at the increase. It asked five brokers and gave up on a silent one after 1 s. Now it asks all, and waits until a silent broker is fenced. The price is a pause of all partitions for `broker.session.timeout.ms` when a broker crashes. A mark for unconfirmed records in the offset would avoid the pause, but needs a scan of keys at the update. [Release 0.6.0 does that](kafka-slow-broker.md).
 
 **After the history** the barrier was first deleted, because brokers do not report their end offsets at one instant. Three reproduction scripts then showed that a topic that gained partitions before the job had worked without a manual step. `HistoryEnd` now reads the end offsets three times, and uses the second if no key between the first and the third is in two partitions.
 

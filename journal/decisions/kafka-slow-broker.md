@@ -38,4 +38,4 @@ With running producers, a key nearly always has unread records under both counts
 
 ## Measurements
 
-See [the fetch schedule](kafka-fetch-schedule.md) for the cost. @FROZEN@
+See [the fetch schedule](kafka-fetch-schedule.md) for the cost. `SlowBrokerTest` freezes a real broker that Kafka does not fence, and the other broker's partition goes on. The latency of the healthy partitions during a freeze has not been timed.
