@@ -7,6 +7,17 @@ Two kills of a one-core leader stalled all checkpoints for 24.6 s and 11.7 s at 
 nodes and 320 sink tasks. The fault comes 30 ms before a barrier. At a quota of 30%, a checkpoint of 1.5 s has 450 ms of CPU time, the election included.
 The runs had six cores of their own, on a machine whose other cores had a load average of 30 to 140. Equal runs differ by up to a third.
 
+## Results
+
+| Build | Quota | Longest checkpoint after a kill, ms | After a freeze, ms | False verdicts |
+|---|---|---|---|---|
+| Release 0.5.0, one run | 30% | at least 20,867 | at least 19,521 | 110 blob nodes down and a second election; a recovery |
+| `38600a44` | 30% | 1,183, 1,267, 1,230 | 1,454, **1,523**, 1,379 | None |
+| `38600a44`, on shared cores, without the followers' collections | 15% | 2,796 | Not run | None |
+
+The target is 1.5 s, which one freeze missed. A freeze first costs the election timeout of 500 ms. The steady leader used 146 to 176 ms/s, so it saturates a quota of 15%.
+The two builds were not run alternately. The release ran its own light workers, with three connections each in place of one, and its quota ended 20 s after the fault.
+
 ## What each step gained
 
 Quota 30%, a kill, one run each unless there are two figures. The steps accumulate.
@@ -22,6 +33,7 @@ Quota 30%, a kill, one run each unless there are two figures. The steps accumula
 | With takeovers in the warm-up: both compilers; only the first | 2,485; 1,031 |
 
 The last two rows had a defect, which failed the probes that arrived between an election and the term's start. No step after the first had a false verdict.
+Only the release and the next row had the followers' collections. The priorities and the deferred inventories were not measured by themselves, and this load's inventories are small.
 
 ## The clock
 
@@ -65,4 +77,17 @@ A profile of the first 4 s, before these changes, had 400 ms in the leader's loo
 **Wrong guess: that a lower priority would keep the compilers out of the way.** It gained nothing. Code that the first compiler has instrumented for the second is slow,
 and stays so until the second gets the core. A better warm-up gained nothing either while both compilers ran, because 20 checkpoints of 32 workers reach only the instrumented code.
 
-A coordinator on one core therefore uses only the first compiler.
+A coordinator on one core therefore uses only the first compiler. **That costs the steady leader a fifth more CPU time.** At a 100 ms interval, with no quota, on shared cores and
+after about 70 s, one run each:
+
+| Compilers | Leader, ms/s | Median checkpoint, ms | Longest after a kill, ms |
+|---|---|---|---|
+| Only the first | 481 | 20 | 522 |
+| Both | 403 | 17 | 811 |
+
+The difference may grow once the second compiler has settled. `EPOCHLOG_JAVA_OPTS=-XX:TieredStopAtLevel=4` selects both. Not tried: a warm-up that goes on until the second compiler has the leader's code.
+
+## What remains
+
+A takeover still takes about 400 ms of CPU time, against a floor of about 100. Half is the leader's loop, a quarter is the compiler, and a fifth is the members' reports and Raft.
+Each node sends a probe before its call; a follower could hold the call itself. A new generation still sends a job's and a sink's specification once for each assignment.
