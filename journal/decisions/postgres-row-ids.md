@@ -54,4 +54,4 @@ Each change by itself:
 
 ## What remains
 
-The buffer table's lookup, the page and the row are three or four cache misses, about a fifth of the profile. A fetch by `ctid` also makes one `lseek`, about 3%. Huge pages for the server were not tested. After a minute, the cache still misses the rare keys of this input.
+The buffer table's lookup, the page and the row are three or four cache misses, about a fifth of the profile. A fetch by `ctid` also makes one `lseek`, about 3%. Huge pages for the server were not tested. A catch-up was not timed in a cluster, nor was the rule for statements below 1% of hits. After a minute, the cache still misses the rare keys of this input.

@@ -1,0 +1,22 @@
+# Review of the tests that changed after release 0.5.0
+
+A model reviewer read every hunk that removes a line from an existing test, checker, invariant or planted fault (`60c50923..ed0c8685`), and ran nothing. The rename of *cut* in `60c50923` was not read. The reviewer wrote the changes in the last row, so those have had no independent review.
+
+| Test, invariant or planted fault | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
+|---|---|---|---|---|
+| `count-reports.patch` | Also lets `EpochCommitter` commit with one punctual group, and changes `WriterController` | **LESS STRICT** as evidence | The `EpochCommitter` hunk alone commits an incomplete epoch, so a catch no longer shows that the simulator detects a count of reports. | Compare the count of reports with the count of groups there, and plant the early commit separately. |
+| `NodeHealthTest`, `WriterMonitorTest`: a repeated failure | The probation must now end each time that a job needs the worker. A catch-up that keeps it lasts 25 checkpoints, not 80. | **LESS STRICT**, by a design decision | A needed worker that keeps failing costs any number of rollbacks. At the reviewed commit, `guarantees.md` and `node-health.md` still promise two. | State that condition in both. |
+| `CatchUpBalancerTest` | `isLessThan(1.35 * FLOOR_SECONDS)` became `isLessThanOrEqualTo`, without a stated reason. | **LESS STRICT**, narrowly | A catch-up that takes exactly the limit | Restore the limit, or record why the new planner reaches it. |
+| `CombiningTest` | The test of too many keys lost its bound on writes, and the test of early commits was deleted with the passes. | **LESS STRICT** without runs; `CombinedRunsTest` halves the bound with them | At feature level 0.5, or while no run can be stored, a sink task writes each key any number of times. | Bound the writes without runs. |
+| `ChainedEngine` | Passes a store id | **LESS STRICT**, narrowly | A fault of an application without a store id at a random crash. `OwnershipIT` has only scripted ones. | Crash some seeds without one, after the first checkpoint. |
+| `BlobWatcher` | A deleted block without a known committed copy is excused if a later generation has started at or before its first row. | As strict without `max_barrier_wait`. A listed copy is never excused, and a replay of saved rows fails the check of the sink. | With `max_barrier_wait`, a block's segment number can be below its epoch, so a deletion between the two passes. No CI test gives the fault test that option. | Take the epoch from the listing, and run one seed with the option. |
+| Invariant `PhasesNeedPlannedActors` | Compares each actor's generation, follows `ReplaceGroups`, and has another rule for an epoch with late groups. | Stricter for a whole epoch | The new rule does not compare a report's log or kind, nor whether the wait had ended. | Compare both fields. |
+| `CheckpointOwnershipTest`, `CancellationIT`, `BatchDecoderTest` | Expected failures became assertions of a refusal, or moved to `MarkerCheckTest` in a narrower form. | As strict, for a changed requirement | None. The first still shows a restore that fails; `PredecessorRestoreIT` requires the earlier refusal. | |
+| `OldestRollingUpgradeIT`, the scenarios from level 0.4, and the tests of running at levels 0.3 and 0.4 | Deleted, or moved to level 0.5 | As strict, for a changed requirement | None: `FeatureLevelTest` requires that no job runs there, and the stored data of every release is still opened. `RollingUpgradeIT` gains TLS. | |
+| `CheckpointTest`, `WriterPollTest`, `HandoverTest`, `PlannerTest`; `BarrierWindowTest` and `CoordinatorClientTest`'s background client | No epoch is skipped; low credit is 256 KiB, not 1 MiB; the warm-up has 4 s for more rows. The deleted tests went with their code. | As strict, for changed requirements | None | |
+| `AdoptionRaces`, `SparseJobFaults`, `FaultInjector`, `SteadyLoad` | The same calls get the same delays, at the host. A trigger also matches within an exchange. Only the new scenario awaits each status. | As strict | None | |
+| Scenario `pipelined-passes`, and `end-passes-at-rescale.patch` | Replaced by `runs`, with the same salt and seed count, and two new faults | As strict, for a changed design | None | |
+| The other 17 planted faults | They follow moved code, and plant the same faults. | As strict | None | |
+| Valkey's `LargeVnodeTest`, `ServerFaultTest`, `SumCountsTest`, `ScriptCutter` | Run at both levels, and expected failures became assertions. | As strict or stricter | None: `ValkeyModelIT` still requires that connections are closed within commits. | |
+| `CombiningEquivalenceIT`, `KafkaKeyOrderModelIT`, `AvroFastPathTest`, `ScriptedSink`, `OwnershipIT`, `PredecessorRestoreIT`, `DefaultValueTest` | More cases and assertions; the former cases remain. | Stricter | None | |
+| `QueryModelIT`, `ValkeyModelIT`, `SqlGroupingContract`, `SqlKeyOrderContract`, `SinkFailureTest` | Groups that may have `last` use `retractions: trust` in a log with retractions. Four expected failures became tests of a stop. | **Not reviewed** | The models no longer run `retractions: check` on groups that include the key, in such a log. | Run `check` on such a query without `last`. |
