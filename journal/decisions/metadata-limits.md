@@ -45,3 +45,13 @@ A blob that the leader allows to be older than 30 s chains its indexes in pages 
 | The sweep for degraded blobs read 5,000 a second | 1,000 while it finds nothing |
 
 The balancer also leaves blobs that every sink has committed, or whose backlog will be gone in five minutes. That it caused the doubled intake during the full-size catch-up is a guess.
+
+## Measurements
+
+One run each, with 60 light workers and jobs of four writers, one sink task and 256 vnodes at 1 s.
+
+- **On one core, 2,000 such jobs missed.** The leader was saturated before all were submitted. Without the scan for each command, its profile is flat: ticks 19%, reports 13%, applying entries 11%, and
+  the collector 15% of the core. A job's checkpoint is ten calls, so the next step is one writer for a small job.
+- **With unpinned coordinators and the default heap,** `38600a44` accepted all 2,000, and ran them with no recovery. By the leader's log, which omits periods without a checkpoint above 500 ms, a job had 30 checkpoints in 30 s with a median of 226 ms, and the longest took 1.0 s.
+  The run ended before the benchmark's own summary, and before the histories were full.
+- **Not measured:** the limit of 322 default jobs, and 15 hours of backlog at 100 ms with 120 workers. That is 253,000 blobs by calculation, or 302 MiB of the 528, and needs no index pages; at 50 ms it does.

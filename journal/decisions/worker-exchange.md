@@ -32,6 +32,22 @@ It replaced `BarrierWindow`, the held report replies, the deferred tick, and the
 
 ## Measurements
 
+Light nodes: 120 workers, 110 blob nodes, 320 sink tasks, 100 ms. Each row is **one run** on a busy machine, with one core for each coordinator. Every version kept 10 checkpoints a second, because
+loopback messages are cheap. A light worker has one connection where a real one has three, so 0.5.0's calls share some packets.
+
+| Version | TCP segments a second, in and out | KB/s in and out | Leader's cores | Checkpoint p50 / p99, ms |
+|---|---|---|---|---|
+| 0.5.0 | 5,482 + 4,262 | 2,793 + 2,952 | 0.59 | 15 / 57 |
+| The envelope, with barriers still announced gradually | 3,530 + 3,536 | 2,752 + 2,866 | 0.61 | 16 / 211 |
+| The barrier in the commit's reply (two runs; the second with a profiler) | 1,562 + 1,566 | 2,627 + 2,734 | 0.50, 0.45 | 19 / 51, 17 / 61 |
+| Blobs indexed by vnode, no trial plans, with a profiler | 1,562 + 1,562 | 2,645 + 2,750 | 0.49 | 18 / 52 |
+| `38600a44`, **not pinned**, so only its traffic compares | 1,584 + 1,587 | 1,827 + 2,834 | 0.42 | 10 / 18 |
+
+So a checkpoint takes 157 round trips, against a floor of 122. Fewer sink reports cut the inbound bytes. The index showed no gain at this size. The median checkpoint is 2 to 4 ms slower, presumably
+because the leader now parses the sinks' calls between the reports. Alternating repeats were not run.
+
+**1,000 workers at 250 ms missed** on one core, before the last fix below: 0.97 cores, 9,464 requests a second, and a median checkpoint of 321 ms. It was not measured again.
+
 Six real workers with one sink at 100 ms, one run each on shared cores: a worker sent the leader 48.7 requests a second with 0.5.0, and sends 13.6. Its bytes stayed at
 20 KB/s. The checkpoint's median was 12 and 13 ms, and the p99 of freshness 139 and 133 ms.
 
