@@ -27,3 +27,35 @@ One thread, 35 sections of 28,000 changes over 176,000 keys, in ns for a change:
 - **Any order for all aggregates.** Seed 189 of the scenario `runs` showed that hash ranges break the sinks' contract of log order. A vnode that exceeds the memory is now merged once for each window of sequences, whose bounds come from the first hash range as a sample.
 - **Windows for every sink, size-tiered merges and appends of 64 KiB.** Keys at 18 times the memory took 130 s, with 1.3 writes a key: the runs were not written by the end of the outage, and each window read all sections again. Four changes together gave 64 s and 1.00 writes; their shares were not measured. SQL aggregates accept any order. Sections are merged only at 48, or at 1.5M changes. Appends are 8 times as large. Sorting uses buckets, and copying one loop for each column.
 - **Committing adopted runs at once** wrote most keys twice, 765 changes for 400 keys in `CombinedRunsTest`, because rows of the last 10 s do not count as a catch-up. A successor now first reads up to the head of its adoption.
+
+## Steady progress
+
+At full size a shard's first commit came after 8.6 s, and one committed nothing for 18 s. By reading, its sink tasks were new, so the first transaction was one vnode of about 73,000 keys, three at once on one cold core. `BatchSizer` then tried three vnodes, to see whether that time was overhead. A transaction above 32,768 changes is now bounded by the last measured speed, to 1 s or a tenth of its connection's age. An outage so undoes at most a tenth of the time before it, or one vnode.
+
+With 2 s for a vnode on the fake clock, `CombiningTest.commitsSteadilyWhileAServerIsUpForThirtySeconds` commits in every period of 3 s, and at least 13 vnodes in 29 s. It fails without the bound. The first commit still takes one vnode's time, and nothing was repeated at full size.
+
+## Results
+
+Each figure is one run on 6 reserved cores of a machine whose load average was 25 to 155, so they are not alternated series. Every run verified its rows.
+
+| `keys_beyond_memory.py`: 70M rows, 12M keys | Seconds | Writes for a key |
+|---|---|---|
+| 0.5.0 on 4 cores, from the earlier study: enough memory; 128 MiB of heap | 61.8; 235 | 1.00; 3.38 |
+| Runs: enough memory; 128 MiB of heap | 49.4; 64.0 | 1.00; 1.00 |
+
+The ratio is 1.30, against an aim of 1.25. The two runs had load averages of about 80 and 45.
+
+| `bench --features`, 26M rows over 2.5M keys, 3 workers | Seconds |
+|---|---|
+| 0.5.0, `--restart-readers` | 14.8 |
+| Runs, `--restart-readers` | 12.1; 18.5, whose second half overlapped the start of a full build |
+| Runs, no restart | 4.9 |
+
+**The aim of 1.5 times is missed, at 2.4 times or more, and these runs show no clear gain.** The cause is not established. In the slower run the sink was still `starting` after about 5 s, had committed under a tenth after 10 s, and two thirds after 15 s. The suspects are the JVMs' start and compilation, for which an ahead-of-time cache gained 3 s in the earlier study, and the rows after the last snapshot, which may be twice the keys. The bytes read from runs and from the log were not recorded, so that is the first thing to measure.
+
+A sink that keeps up sends one request when a task starts, and writes no byte; `CombinedRunsTest` and `RunsModelIT` assert that. In an outage of 26M narrow rows over 2.5M keys, snapshots wrote 505 MB to all nodes, beside the log's 1,140 MB.
+
+## Open
+
+- A backlog without runs, such as a new sink's, has lost the [pipelined passes](pipelined-catch-up.md), and writes snapshots while it is read. That was not timed, nor was an upsert whose vnode needs windows.
+- `RepeatEstimator` still stops at keys of about 30 times the memory, although runs could go further.

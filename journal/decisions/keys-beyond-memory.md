@@ -15,7 +15,7 @@ A worker has at most 256 MiB for combined rows, about 5M keys. With more keys, s
 | Spill runs, and merge them by vnode | 0.62M | 0.60M | 1.5-2.5 | 84 to 135 MB on a disk, which workers do not have; it grows with the outage |
 | Passes over fewer vnodes | 0.62M | 0.60M | 1.2-1.7 | 3% to 8% more rows read |
 
-Passes were chosen: the log is already a spill file that is partitioned by vnode. The comparison leaves out that passes fetch shared blocks and indexes again, which is why a lane makes at most 16. Spilling would also be ahead during an outage, when passes keep only the first vnodes current.
+[Runs](combined-runs.md) have since replaced them. Passes were chosen then: the log is already a spill file that is partitioned by vnode. The comparison leaves out that passes fetch shared blocks and indexes again, which is why a lane makes at most 16. Spilling would also be ahead during an outage, when passes keep only the first vnodes current.
 
 In the product, one worker with 256 MiB of heap, and so 64 MiB for tables, caught up 50M uniform rows in 19 s. It wrote each of the 9.93M keys once.
 

@@ -19,6 +19,8 @@ Memory stayed at about 46 bytes for a key. Huge pages gained nothing in one run.
 
 ## Pipelined passes
 
+[Runs](combined-runs.md) have since replaced them.
+
 A long backlog of repeating keys is read in up to 16 passes, and the sink writes one while the next is read. By itself that took the 16.3 s, which had a profiler attached, to 14.1 s. Both changes gave 10.0 s. Each is one run.
 
 One vnode for each pass was not built: a block holds several vnodes, and would be decoded for each. A pass therefore spans two blocks, and a sink task with fewer than four has none. Running a worker's sink tasks in turn was not built either, because the coordinator would move the waiting ones as slow.
