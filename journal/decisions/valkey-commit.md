@@ -24,7 +24,19 @@ One client without pauses, a million existing keys, 256 for each commit, alterna
 
 One shard of that job: four connections, 5,000 rows every 100 ms over 1.25 million cards, after 3 million rows. A tenth of the keys are new. The variants ran at the same time, each with a core for its server.
 
-The lean script (commit `d31d1d35`) took 8,644 ns a row, the chosen design 7,561, and 0.5.0 took 10,373.
+Each column is one run, in ns a row: the server's time, and the worker's in parentheses. Cores differ by about 5%, so the servers exchanged theirs during the second run.
+
+| Candidate | Commit | First run | Second run | Of 0.5.0 |
+|---|---|---|---|---|
+| 0.5.0 | `e85b3ebb` | 10,373 (1,518) | 9,835 (1,350) | 1 |
+| A lean script | `d31d1d35`, removed by `f9801ce4` | 8,644 (1,517) | | 0.83 |
+| Reads, then a script that checks the permission for each key | `f9801ce4` | 7,561 (1,935) | 7,435 (1,570) | 0.73; 0.76 |
+| **The same with one check for the prefix** | `2183da5a` | 7,586 (1,774) | 7,119 (1,597) | 0.73; 0.72 |
+| Reads, a script that stores the progress and a copy of the writes, then `MULTI` | `218a0e72`, removed by `891151e5` | | 5,672 (2,225) | 0.58 |
+
+The second run's third row has the later changes to the worker. Five earlier runs of `f9801ce4` and its drafts gave 0.74 to 0.86. The single check gains 0 to 4%, not the 7% of the one run that its commit cites. For a pattern that excludes single keys of the prefix, it leaves a commit's other keys visible until the permission is granted, so remove it if further runs show no gain.
+
+**`MULTI` is the only candidate near the target, and is worth another attempt.** The stored copy makes it exact after a partial `EXEC`, and it passed the fault and concurrency tests. It was removed before it was measured, on an estimated gain of 550 ns, but gains 1,450 in the server and 820 with the worker. As built, it shows the progress before the rows, and its three further round trips made an epoch's commit slower: a median of 59 ms against 50, with two cores for all clients. Its progress must move into the transaction, so a claim must finish a stored copy before it reads the progress. It also makes an unfinished commit an ordinary state.
 
 The lean script handles only short integer sums, so each further aggregate would need Lua twice. With windows and averages next, that decided as much as its figure.
 
@@ -62,5 +74,7 @@ A connection locks its keys, reads them in a pipeline, merges in Java, and sends
 | Its freshness p99, ms | 239; 216; 223 | 221; 230; 231 |
 
 One shard from the generator, at 50,000 rows/s on six cores: 12,549 ns, 221 bytes and a p99 of 343 ms for 0.5.0 (one run), and 9,070 and 9,421 ns, 142 bytes, and 176 and 180 ms.
+
+Not timed: large vnodes, groups that span vnodes, upserts, wider groups, and Redis with the whole sink.
 
 **What stands in the way.** A shard applies an epoch in about 40 ms, after rows have waited up to 100 ms for their barrier. A p99 of 150 ms leaves about 20 ms for Kafka, the checkpoint and the read, so it needs more shards or a shorter interval. The figures of `bench` include its own reads of all progress entries every 5 ms, and rewrites of the append-only file; they are about 2,000 ns above those of the sink alone in both releases.
