@@ -58,4 +58,5 @@ A sink that keeps up sends one request when a task starts, and writes no byte; `
 ## Open
 
 - A backlog without runs, such as a new sink's, has lost the [pipelined passes](pipelined-catch-up.md), and writes snapshots while it is read. That was not timed, nor was an upsert whose vnode needs windows.
+- Without runs, at feature level 0.5 or on full disks, keys beyond the memory are hardly combined: 13,900 writes for 16,000 rows over 800 keys in `CombiningTest`, where passes made under 2,400.
 - `RepeatEstimator` still stops at keys of about 30 times the memory, although runs could go further.

@@ -177,6 +177,11 @@ class CombiningTest extends SinkTaskFixture {
     sink.refusing = false;
 
     assertDeliveredWithin(120);
+
+    assertThat(sink.writtenChangeCount + sink.committedRowCount)
+        .as("writes for 16,000 rows")
+        .isLessThan(14_400);
+    assertThat(server.readBytes).isLessThan(log.getTotalBytes() * 11 / 10);
   }
 
   @ParameterizedTest
