@@ -4,14 +4,14 @@ A model reviewer read every hunk that removes a line from an existing test, chec
 
 | Test, invariant or planted fault | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
 |---|---|---|---|---|
-| `count-reports.patch` | Also lets `EpochCommitter` commit with one punctual group, and changes `WriterController` | **LESS STRICT** as evidence | The `EpochCommitter` hunk alone commits an incomplete epoch, so a catch no longer shows that the simulator detects a count of reports. | Compare the count of reports with the count of groups there, and plant the early commit separately. |
+| `count-reports.patch` | Also lets `EpochCommitter` commit with one punctual group, and changes `WriterController` | **LESS STRICT** as evidence | The `EpochCommitter` hunk alone commits an incomplete epoch, so a catch no longer shows that the simulator detects a count of reports. | Done: that hunk now waits for the groups that have reported, which changes nothing by itself. Ordinary seed 7 catches the count. No separate early commit is planted. |
 | `NodeHealthTest`, `WriterMonitorTest`: a repeated failure | The probation must now end each time that a job needs the worker. A catch-up that keeps it lasts 25 checkpoints, not 80. | **LESS STRICT**, by a design decision | A needed worker that keeps failing costs any number of rollbacks. At the reviewed commit, `guarantees.md` and `node-health.md` still promise two. | State that condition in both. |
-| `CatchUpBalancerTest` | `isLessThan(1.35 * FLOOR_SECONDS)` became `isLessThanOrEqualTo`, without a stated reason. | **LESS STRICT**, narrowly | A catch-up that takes exactly the limit | Restore the limit, or record why the new planner reaches it. |
+| `CatchUpBalancerTest` | `isLessThan(1.35 * FLOOR_SECONDS)` became `isLessThanOrEqualTo`, without a stated reason. | **LESS STRICT**, narrowly | A catch-up that takes exactly the limit | Recorded in [writer groups](writer-groups.md#what-failed): 0.5.0 reaches it too, at six of eight positions of the hot vnode. |
 | `CombiningTest` | The test of too many keys lost its bound on writes, and the test of early commits was deleted with the passes. | **LESS STRICT** without runs; `CombinedRunsTest` halves the bound with them | At feature level 0.5, or while no run can be stored, a sink task writes each key any number of times. | Bounded at 0.9 writes a row and 1.1 reads of the log. Still less strict: it makes 13,900 writes for 800 keys, where passes made under 2,400. |
 | `KafkaKeyOrderModelIT.tableEqualsTheModelAfterProducersWithBothCounts` (added and changed within this range) | After a failure, `3ecafaf0` made the refusal of an unsharded job's update optional, for both producers. | **LESS STRICT** than its first version | A missing or needless refusal. No wrong row passes: only the named keys are reloaded, and the table must equal the model. But no unsharded seed must reach the refusal. | Require the refusal exactly if the saved offsets include a late record. |
 | `ChainedEngine` | Passes a store id | **LESS STRICT**, narrowly | A fault of an application without a store id at a random crash. `OwnershipIT` has only scripted ones. | Crash some seeds without one, after the first checkpoint. |
-| `BlobWatcher` | A deleted block without a known committed copy is excused if a later generation has started at or before its first row. | As strict without `max_barrier_wait`. A listed copy is never excused, and a replay of saved rows fails the check of the sink. | With `max_barrier_wait`, a block's segment number can be below its epoch, so a deletion between the two passes. No CI test gives the fault test that option. | Take the epoch from the listing, and run one seed with the option. |
-| Invariant `PhasesNeedPlannedActors` | Compares each actor's generation, follows `ReplaceGroups`, and has another rule for an epoch with late groups. | Stricter for a whole epoch | The new rule does not compare a report's log or kind, nor whether the wait had ended. | Compare both fields. |
+| `BlobWatcher` | A deleted block without a known committed copy is excused if a later generation has started at or before its first row. | As strict without `max_barrier_wait`. A listed copy is never excused, and a replay of saved rows fails the check of the sink. | With `max_barrier_wait`, a block's segment number can be below its epoch, so a deletion between the two passes. No CI test gives the fault test that option. | Open: take the epoch from the listing, and run one seed with the option in CI. One run by hand has passed. |
+| Invariant `PhasesNeedPlannedActors` | Compares each actor's generation, follows `ReplaceGroups`, and has another rule for an epoch with late groups. | Stricter for a whole epoch | The new rule does not compare a report's log or kind, nor whether the wait had ended. | Done for the log and the kind. The end of the wait is not checked. |
 | `CheckpointOwnershipTest`, `CancellationIT`, `BatchDecoderTest` | Expected failures became assertions of a refusal, or moved to `MarkerCheckTest` in a narrower form. | As strict, for a changed requirement | None. The first still shows a restore that fails; `PredecessorRestoreIT` requires the earlier refusal. | |
 | `OldestRollingUpgradeIT`, the scenarios from level 0.4, and the tests of running at levels 0.3 and 0.4 | Deleted, or moved to level 0.5 | As strict, for a changed requirement | None: `FeatureLevelTest` requires that no job runs there, and the stored data of every release is still opened. `RollingUpgradeIT` gains TLS. | |
 | `CheckpointTest`, `WriterPollTest`, `HandoverTest`, `PlannerTest`; `BarrierWindowTest` and `CoordinatorClientTest`'s background client | No epoch is skipped; low credit is 256 KiB, not 1 MiB; the warm-up has 4 s for more rows. The deleted tests went with their code. | As strict, for changed requirements | None | |

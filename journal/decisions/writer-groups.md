@@ -50,7 +50,18 @@ With fewer than three actors for each worker, moves are too coarse, and a new pl
 
 ## Measured
 
-Ten workers that share two cores, at 80% of their peak, with one frozen for 2 s every 2 s: the first version saved 71% of the peak, in one run.
+Each figure is one run, on six cores of a busy machine, with a Kafka source of 400 partitions. Every run checked each card's count and sum. 0.5.0 was not run beside them; its figures above are from another layout of cores.
+
+| Load | Version | Result |
+|---|---|---|
+| Ten workers that share two cores, at 80% of their peak, with one frozen for 2 s every 2 s | Groups, with loads of seconds and probes every 0.5 s | 71% of a peak of 560,000 rows/s, and a save delay that grew to 3.9 s |
+| The same | Loads of minutes, and probes every 2 s | Keeps up: 82% of a peak of 707,000 rows/s, and a save delay of 2.0 to 3.3 s |
+| Four one-core workers at 1.8M rows/s, with 25% in one partition | The same | **Missed.** No plan changed, and the partition was 22 s behind after 45 s. |
+| The same | A trial, in which 1.3 times the mean load also counts as saturation | One move, only after 32 s. The lag then fell from 19.5 to 15.7 s within 10 s. |
+
+The two changes of the second row were not measured apart. The hot worker was 83% busy, and probably never counted as saturated, because its actor looks drained while a fetch is in flight. Why the trial moved so late is not known; single epochs below the threshold restart its 3 s.
+
+Not measured: repeated freezes of every worker, and any real run with `max_barrier_wait` apart from one fault test.
 
 ## What failed
 

@@ -99,6 +99,14 @@ public final class PhasesNeedPlannedActors extends Invariant {
         plans.getOrDefault(new GenerationKey(phase), ImmutableMultiset.of());
     Multiset<PlacedActor> reported = HashMultiset.create();
     for (ReportPhaseRequest report : command.getReportsList()) {
+      require(
+          report.getPhase().toBuilder()
+              .setGeneration(phase.getGeneration())
+              .setEpoch(phase.getEpoch())
+              .build()
+              .equals(phase),
+          "epoch %d counts a report of another log or kind of phase",
+          phase.getEpoch());
       Multiset<PlacedActor> group =
           Multisets.filter(
               planned,
