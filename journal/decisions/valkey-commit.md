@@ -30,11 +30,11 @@ Each column is one run, in ns a row: the server's time, and the worker's in pare
 |---|---|---|---|---|
 | 0.5.0 | `e85b3ebb` | 10,373 (1,518) | 9,835 (1,350) | 1 |
 | A lean script | `d31d1d35`, removed by `f9801ce4` | 8,644 (1,517) | | 0.83 |
-| Reads, then a script that checks the permission for each key | `f9801ce4` | 7,561 (1,935) | 7,435 (1,570) | 0.73; 0.76 |
-| **The same with one check for the prefix** | `2183da5a` | 7,586 (1,774) | 7,119 (1,597) | 0.73; 0.72 |
+| **Reads, then a script that checks the permission for each key** | `f9801ce4` | 7,561 (1,935) | 7,435 (1,570) | 0.73; 0.76 |
+| The same with one check for the prefix | `2183da5a`, since removed | 7,586 (1,774) | 7,119 (1,597) | 0.73; 0.72 |
 | Reads, a script that stores the progress and a copy of the writes, then `MULTI` | `218a0e72`, removed by `891151e5` | | 5,672 (2,225) | 0.58 |
 
-The second run's third row has the later changes to the worker. Five earlier runs of `f9801ce4` and its drafts gave 0.74 to 0.86. The single check gains 0 to 4%, not the 7% of the one run that its commit cites. For a pattern that excludes single keys of the prefix, it leaves a commit's other keys visible until the permission is granted, so remove it if further runs show no gain.
+The second run's third row has the later changes to the worker. Five earlier runs of `f9801ce4` and its drafts gave 0.74 to 0.86. The single check gains 0 to 4%, not the 7% of the one run that its commit cites. For a pattern that excludes single keys of the prefix, it left a commit's progress and earlier keys visible until the permission was granted. A script must write all or nothing, so the check for each key is back; that commit's changes to the worker stay. A large commit checks each part only in the script that applies it, so such a pattern can still interrupt it between two parts.
 
 **`MULTI` is the only candidate near the target, and is worth another attempt.** The stored copy makes it exact after a partial `EXEC`, and it passed the fault and concurrency tests. It was removed before it was measured, on an estimated gain of 550 ns, but gains 1,450 in the server and 820 with the worker. As built, it shows the progress before the rows, and its three further round trips made an epoch's commit slower: a median of 59 ms against 50, with two cores for all clients. Its progress must move into the transaction, so a claim must finish a stored copy before it reads the progress. It also makes an unfinished commit an ordinary state.
 

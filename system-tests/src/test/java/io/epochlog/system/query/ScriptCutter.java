@@ -21,11 +21,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ScriptCutter implements AutoCloseable {
   /** The argument that only a commit script has. */
   private static final List<String> MODE_ARGUMENTS =
-      List.of("COMMIT_ALL_PARTS", "COMMIT_ONLY_PART", "COMMIT_FIRST_PART");
+      List.of("COMMIT_ALL_PARTS", "COMMIT_FIRST_PART");
 
   private final ServerSocket listener = new ServerSocket(0, 200, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
-  private final AtomicInteger segmentCount = new AtomicInteger();
+  private final AtomicInteger closedConnectionCount = new AtomicInteger();
   private final int serverPort;
 
   ScriptCutter(int serverPort) throws IOException {
@@ -37,8 +37,8 @@ final class ScriptCutter implements AutoCloseable {
     return "redis://127.0.0.1:" + listener.getLocalPort();
   }
 
-  int getSegmentCount() {
-    return segmentCount.get();
+  int getClosedConnectionCount() {
+    return closedConnectionCount.get();
   }
 
   @Override
@@ -72,7 +72,7 @@ final class ScriptCutter implements AutoCloseable {
         ByteArrayOutputStream command = new ByteArrayOutputStream();
         if (readCommand(input, command) && ++scriptCount == 2) {
           client.close();
-          if (segmentCount.incrementAndGet() % 2 == 0) {
+          if (closedConnectionCount.incrementAndGet() % 2 == 0) {
             command.writeTo(server.getOutputStream());
           }
           return;

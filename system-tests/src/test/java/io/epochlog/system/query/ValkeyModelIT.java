@@ -197,7 +197,7 @@ class ValkeyModelIT {
       }
     }
     waitForSinks(Event.CUT_COMMITS);
-    assertThat(cutters).allMatch(cutter -> cutter.getSegmentCount() > 2);
+    assertThat(cutters).allMatch(cutter -> cutter.getClosedConnectionCount() > 2);
   }
 
   private void restartNode(String nodeId, Runnable writeRows) throws IOException {

@@ -32,15 +32,7 @@ final class CommitScript {
   /** What {@code commit.lua} does after its checks. */
   private enum Mode {
     CHECK_READS,
-
-    /** Checks the permission for each key first. */
     COMMIT_ALL_PARTS,
-
-    /**
-     * Has one part, and checks the permission for only one arbitrary key with the prefix, if the
-     * user has that. Should a write still be refused, the part stays like one of a large commit.
-     */
-    COMMIT_ONLY_PART,
 
     /** Keeps the lock, and leaves the other parts to {@link KeyLock#continueCommit}. */
     COMMIT_FIRST_PART
@@ -65,7 +57,6 @@ final class CommitScript {
   private final String token;
   private final List<byte[]> scriptKeys;
   private final byte[] stagingKey;
-  private final byte[] arbitraryKey;
   private final KeyLock lock;
   private @Nullable SharedState shared;
   private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
@@ -92,7 +83,6 @@ final class CommitScript {
     stagingKey =
         (keySpace.formatProgressKey(claim.sinkId().toString()) + ":staged:" + token)
             .getBytes(UTF_8);
-    arbitraryKey = (keySpace.prefix() + token).getBytes(UTF_8);
     lock = new KeyLock(scriptKeys, token, keySpace.prefix());
   }
 
@@ -177,8 +167,10 @@ final class CommitScript {
       return false;
     }
     // A worker of release 0.5.0 would neither wait for the remaining parts nor apply them.
-    Mode resumableMode = isLarge ? Mode.COMMIT_FIRST_PART : Mode.COMMIT_ONLY_PART;
-    Mode mode = requireNonNull(shared).comparesReads() ? Mode.COMMIT_ALL_PARTS : resumableMode;
+    Mode mode =
+        isLarge && !requireNonNull(shared).comparesReads()
+            ? Mode.COMMIT_FIRST_PART
+            : Mode.COMMIT_ALL_PARTS;
     if (!tryRunScript(mode, planner.getPart(), updates)) {
       return false;
     }
@@ -271,8 +263,7 @@ final class CommitScript {
                     requireNonNull(shared).version(),
                     Integer.toString(stagedPartCount),
                     Long.toString(rowCount))));
-    Collections.addAll(
-        arguments, MessagePack.packValues(progressFields), part.packCommands(), arbitraryKey);
+    Collections.addAll(arguments, MessagePack.packValues(progressFields), part.packCommands());
     Object result = Script.COMMIT.runScript(client, scriptKeys, arguments);
     if (result.equals(REVOKED)) {
       lock.recordRevocation();

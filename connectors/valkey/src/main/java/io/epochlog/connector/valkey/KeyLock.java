@@ -42,6 +42,7 @@ final class KeyLock {
   private long leaseMillis = MIN_LEASE_MILLIS;
   private boolean isQueued;
   private boolean wasContended;
+  private boolean isBehindLargeCommit;
   private String stateVersion = "";
   private boolean hasReleasedKeys;
 
@@ -102,6 +103,7 @@ final class KeyLock {
     stateVersion = new String((byte[]) values.getFirst(), UTF_8);
     hasReleasedKeys = (Long) values.get(1) > 0;
     List<?> earlier = values.subList(FIRST_REQUEST_INDEX, values.size());
+    isBehindLargeCommit = earlier.contains(null);
     boolean isGranted = earlier.stream().noneMatch(this::conflictsWith);
     wasContended = isQueued ? wasContended : !isGranted;
     isQueued = true;
@@ -112,7 +114,7 @@ final class KeyLock {
   void acquireLock(Jedis client) throws InterruptedIOException {
     Duration interval = MIN_POLL_INTERVAL;
     while (!renewLock(client)) {
-      if (interval.compareTo(MAX_POLL_INTERVAL) < 0 || !continueCommit(client)) {
+      if (!isBehindLargeCommit || !continueCommit(client)) {
         LockSupport.parkNanos(interval.toNanos());
         interval = Comparators.min(interval.multipliedBy(2), MAX_POLL_INTERVAL);
       }

@@ -1,7 +1,6 @@
 -- Applies the writes of some vnodes, and stores their progress.
 -- ARGV: the mode (CommitScript.Mode), token, script count, state version, number of staged parts,
--- increment of the sequence sum, the packed progress entries, the last part, and an arbitrary key
--- with the prefix.
+-- increment of the sequence sum, the packed progress entries, and the last part.
 -- Returns 1 on success. Returns 0 if a value is not what the worker has read or assumed, and -1
 -- if the lock was revoked; nothing is written then.
 local mode, token, expected_script_count = ARGV[1], ARGV[2], ARGV[3]
@@ -32,9 +31,7 @@ if staged_part_count == 0 and #parts[1].entries > 0 then
   if not parts[1].map then return 0 end
 end
 
-local trusts_prefix = mode == 'COMMIT_ONLY_PART' and has_permission('HSET', ARGV[9], '', '')
-  and has_permission('HSET', staging_key, '', '')
-for _, part in ipairs(parts) do check_permissions(part, trusts_prefix) end
+for _, part in ipairs(parts) do check_permissions(part) end
 require_permission('HSET', progress_key, '', '')
 require_permission('HINCRBY', progress_key, '', '')
 require_permission('HDEL', locks_key, '')
@@ -46,17 +43,7 @@ end
 call('HSET', progress_key, owner_field, format('%d', script_count + 1),
   unpack(cmsgpack.unpack(ARGV[7])))
 call('HINCRBY', progress_key, 'sequence_sum', ARGV[6])
-for _, part in ipairs(parts) do
-  local is_applied, failure = pcall(apply_part, part)
-  if not is_applied then
-    -- The progress is stored, so continue-commit.lua must repeat the writes before any others.
-    if trusts_prefix then
-      call('HSET', staging_key, 'next_part', 1, 'part_count', 1, 'part:1', ARGV[8])
-      check_permissions(part)
-    end
-    error(failure)
-  end
-end
+for _, part in ipairs(parts) do apply_part(part) end
 if mode == 'COMMIT_FIRST_PART' then
   call('HSET', staging_key, 'next_part', 2, 'part_count', staged_part_count + 1,
     'part:' .. staged_part_count + 1, ARGV[8])

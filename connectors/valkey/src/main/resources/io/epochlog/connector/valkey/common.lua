@@ -28,7 +28,8 @@ end
 
 -- Returns the number of the next part of a commit whose progress is stored, or false.
 local function find_next_part(token, lock)
-  return call('HGET', format_staging_key(lock.progress_key, token), 'next_part')
+  return not lock.checksums
+    and call('HGET', format_staging_key(lock.progress_key, token), 'next_part')
 end
 
 -- Withdraws a request of this sink with its staged parts, unless their progress is stored.

@@ -31,10 +31,10 @@ local function has_current_reads(part)
   return true
 end
 
-local function check_permissions(part, skips_assignments)
+local function check_permissions(part)
   for _, command in ipairs(part.deletes) do require_permission(unpack(command)) end
   local assignments, index = part.assignments, 1
-  while not skips_assignments and assignments[index] do
+  while assignments[index] do
     if not has_permission('HSET', assignments[index + 1], '', '') then
       require_permission('HSET', assignments[index + 1], '', '')
     end

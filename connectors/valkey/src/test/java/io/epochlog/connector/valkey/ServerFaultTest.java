@@ -71,15 +71,17 @@ class ServerFaultTest extends ValkeyFixture {
   }
 
   @Test
-  void appliesEachRowOnceIfThePermissionsExcludeSingleKeys() throws Exception {
+  void writesNothingIfThePermissionsExcludeSingleKeys() throws Exception {
     SinkDriver driver = openSumDriver().addRow(0, "a", 1).addRow(0, "z", 2).addRow(0, "b", 3);
     Jedis client = openClient();
     client.aclSetUser("default", "resetkeys", "~epochlog:*", "~card:[^z]*", "%R~*");
     assertFailure(REJECTED, "NOPERM", driver::commitRows);
-    assertFailure(REJECTED, "NOPERM", this::openSumDriver);
+    assertThat(client.keys("card:*")).isEmpty();
     client.aclSetUser("default", "allkeys");
 
-    assertThat(openSumDriver().getCommittedRowCount()).isEqualTo(3);
+    SinkDriver next = openSumDriver();
+    assertThat(next.getCommittedRowCount()).isZero();
+    next.addRow(0, "a", 1).addRow(0, "z", 2).addRow(0, "b", 3).commitRows();
 
     assertThat(List.of("a", "z", "b"))
         .map(key -> client.hget("card:" + key, "v0"))
