@@ -53,7 +53,7 @@ A connection locks its keys, reads them in a pipeline, merges in Java, and sends
 
 - Another client's change of the sink's own fields between the reads and the script is overwritten. A deletion in that moment is undone, because all fields are written.
 - A hash that another client loads into a prefix which began empty is not listed until `sole_writer` is cleared.
-- A reload after deleting only a dropped job's *fields* also gets the remaining parts of that job's interrupted large commit.
+- A reload after deleting only a dropped job's *fields* also gets the remaining parts of that job's interrupted large commit, which doubles those sums. Dropping the parts at every replay permit would lose confirmed rows of a job whose fields were kept. `ClearedWriters` tells the two apart, but runs only on a prefix with internal counts, and any other sink on the prefix may apply the parts between the deletion and the reload. So this is a known issue, like the two points above.
 - A large commit's progress is visible before its last rows, which flatters `bench` by one vnode's time.
 
 ## Wrong guesses

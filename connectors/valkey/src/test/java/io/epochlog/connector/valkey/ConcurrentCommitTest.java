@@ -18,6 +18,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.util.ArrayDeque;
@@ -108,6 +109,25 @@ class ConcurrentCommitTest extends ValkeyFixture {
     driver.commitRows();
 
     assertThat(openClient().hget("card:k0", "v0")).isEqualTo("11");
+  }
+
+  @Test
+  void keepsAnotherClientsWriteBetweenItsReadsAndItsScript() throws Exception {
+    SinkDriver driver = openInterruptedDriver(FeatureLevel.V0_6, 0);
+    commitRow(driver, 0, "a", 1);
+    Jedis client = openClient();
+    interruptions.add(() -> client.hincrBy("card:a", "v0", 10));
+
+    commitRow(driver, 0, "a", 2);
+
+    assertThat(interruptions).isEmpty();
+    String sum = client.hget("card:a", "v0");
+    ExpectedFailure.assertFailsWith(
+        "the sum of 1, 10 and 2 is 3;",
+        () ->
+            assertThat(sum)
+                .withFailMessage("the sum of 1, 10 and 2 is %s; expected 13", sum)
+                .isEqualTo("13"));
   }
 
   @Test

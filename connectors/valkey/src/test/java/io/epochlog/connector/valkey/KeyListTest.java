@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,32 @@ class KeyListTest extends ValkeyFixture {
     client.del("card:loaded");
 
     assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "loaded", 1)::commitRows);
+  }
+
+  @Test
+  void stopsAtADeletedHashThatAnotherClientHasLoaded() throws Exception {
+    SinkDriver driver = openSumDriver();
+    driver.addRow(0, "a", 1).commitRows();
+    Jedis client = openClient();
+    client.hset("card:loaded", "v0", "10");
+    driver.addRow(0, "loaded", 2).commitRows();
+    assertThat(client.hget("card:loaded", "v0")).isEqualTo("12");
+    client.del("card:loaded");
+
+    ExpectedFailure.assertFailsWith(
+        "the sum of 10, 2 and 1 is 1;",
+        () -> {
+          try {
+            driver.addRow(0, "loaded", 1).commitRows();
+          } catch (SinkException stop) {
+            assertThat(stop.getKind()).isEqualTo(REJECTED);
+            return;
+          }
+          String sum = client.hget("card:loaded", "v0");
+          assertThat(sum)
+              .withFailMessage("the sum of 10, 2 and 1 is %s; expected 13", sum)
+              .isEqualTo("13");
+        });
   }
 
   private SinkDriver openSumDriver() throws SinkException {

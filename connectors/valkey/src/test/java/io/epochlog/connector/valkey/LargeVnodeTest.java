@@ -13,6 +13,7 @@ import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
@@ -119,6 +120,29 @@ class LargeVnodeTest extends ValkeyFixture {
 
     assertThat(client.keys("card:*")).containsExactly("card:last");
     assertThat(client.hget("card:last", "v0")).isEqualTo("1");
+  }
+
+  @Test
+  void dropsAnInterruptedCommitOfASinkWhoseFieldsWereDeleted() throws Exception {
+    FakeCatalog catalog = new FakeCatalog();
+    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(SUM));
+    interruptCommit(claimVnodes(dropped.createDriver(0)));
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.hset("card:k0", "application_field", "1");
+    client.keys("card:*").forEach(key -> client.hdel(key, "v0"));
+    FakeCatalog.FakeJob reload = catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(SUM));
+    reload.allowReplay();
+
+    claimVnodes(reload.createDriver(0)).addRow(0, "last", 1).commitRows();
+
+    String sum = client.hget("card:last", "v0");
+    ExpectedFailure.assertFailsWith(
+        "the reloaded sum is 2;",
+        () ->
+            assertThat(sum)
+                .withFailMessage("the reloaded sum is %s; expected 1", sum)
+                .isEqualTo("1"));
   }
 
   @Test
