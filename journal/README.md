@@ -713,6 +713,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 - [A test blocked the database before every sink task had claimed](bugs/tests/commit-precedes-other-claims.md)
 - [`PipelineModelIT` waited for rows that could not come](bugs/tests/fault-threshold-after-start.md)
+- [The sink model takes an accepted gap of filtered rows for a commit of rows](bugs/tests/filtered-gap-counts-as-rows.md)
 - [`IcebergIT` froze a worker that no longer was the committer](bugs/tests/iceberg-test-freezes-former-committer.md)
 - [`ReplayModelIT` took a released epoch for a released row](bugs/tests/idle-vnode-releases-epoch.md)
 - [Two fault tests needed their faults to end within 30 s](bugs/tests/input-ends-before-the-faults.md)
