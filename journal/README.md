@@ -48,6 +48,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Exact checks of key order and of compaction gaps in the Kafka source](decisions/kafka-key-order.md)
 - [Key order when a topic gains partitions](decisions/kafka-partition-growth.md)
 - [The Kafka sink's fencing and progress](decisions/kafka-sink.md)
+- [A slow Kafka broker delays only its own partitions](decisions/kafka-slow-broker.md)
 - [The Kafka source](decisions/kafka-source.md)
 - [Checking key order in the sink's transaction](decisions/key-order-check-in-sinks.md)
 - [Keys beyond memory](decisions/keys-beyond-memory.md)
@@ -81,6 +82,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Retention and rewind](decisions/retention-and-rewind.md)
 - [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
 - [Review of the tests that changed after release 0.4.0](decisions/review-of-tests-changed-in-0.5.0.md)
+- [Review of the tests that changed after release 0.5.0](decisions/review-of-tests-changed-in-0.6.0.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
 - [Showing dead letters, and renewing certificates and passwords](decisions/silent-harm.md)
 - [Simulator](decisions/simulator.md)
@@ -143,6 +145,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [What a 50 ms interval costs](measurements/short-intervals.md)
 - [Time bounds after the fixes of 0.5.0](measurements/time-bounds-of-0.5.0.md)
 - [Where the time goes at full size (`e85b3ebb`, release 0.5.0)](measurements/time-table-0.5.0.md)
+- [Where the time goes at full size, after the leader's redesign and writer groups (`61cb9b16`)](measurements/time-table-writer-groups.md)
 
 ## bugs/administration
 

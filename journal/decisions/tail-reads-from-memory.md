@@ -2,7 +2,7 @@
 
 ## Problem
 
-Blobs are written with `O_DIRECT`, so nothing fresh is in the page cache. Each tail read opened the file and read it on another thread. [At full size](../measurements/time-table-0.5.0.md), a blob node read 6.0 MB/s from its disk to send 0.7, and a slow disk delayed reads of rows that it had just stored.
+Blobs are written with `O_DIRECT`, so nothing fresh is in the page cache. Each tail read opened the file and read it on another thread. A slow disk therefore delays reads of rows that it has just stored. [At full size](../measurements/time-table-0.5.0.md), a blob node read 6.0 MB/s from its disk to send 0.7. Blaming tail reads for that was a wrong guess: the reads [stayed](../measurements/time-table-writer-groups.md), and fit the scrub's rate.
 
 ## Options
 
