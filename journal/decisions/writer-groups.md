@@ -57,7 +57,7 @@ Each figure is one run, on six cores of a busy machine, with a Kafka source of 4
 | Ten workers that share two cores, at 80% of their peak, with one frozen for 2 s every 2 s | Groups, with loads of seconds and probes every 0.5 s | 71% of a peak of 560,000 rows/s, and a save delay that grew to 3.9 s |
 | The same | Loads of minutes, and probes every 2 s | Keeps up: 82% of a peak of 707,000 rows/s, and a save delay of 2.0 to 3.3 s |
 | Four one-core workers at 1.8M rows/s, with 25% in one partition | The same | **Missed.** No plan changed, and the partition was 22 s behind after 45 s. |
-| The same | A trial, in which 1.3 times the mean load also counts as saturation | One move, only after 32 s. The lag then fell from 19.5 to 15.7 s within 10 s. |
+| The same | A trial (`1d2f4884`, removed again), in which 1.3 times the mean load also counts as saturation | One move, only after 32 s. The lag then fell from 19.5 to 15.7 s within 10 s. |
 
 The two changes of the second row were not measured apart. The hot worker was 83% busy, and probably never counted as saturated, because its actor looks drained while a fetch is in flight. Why the trial moved so late is not known; single epochs below the threshold restart its 3 s.
 

@@ -62,14 +62,6 @@ final class VnodeLoadMeter {
   /** A saturated worker below this multiple of the others' load is slow, and not overloaded. */
   private static final double MIN_RELATIVE_LOAD = 1.1;
 
-  /**
-   * This multiple of the mean load counts as saturation, which a source that fetches may not show.
-   */
-  private static final double HEAVY_RELATIVE_LOAD = 1.3;
-
-  /** Below this, no imbalance is worth a restart. */
-  private static final double MIN_HEAVY_BYTES_PER_SECOND = 1 << 20;
-
   private final Term term;
   private final LogState log;
   private final WriterGroups groups;
@@ -96,7 +88,6 @@ final class VnodeLoadMeter {
             .filter(contribution -> contribution.segments().getLast().isSaturated())
             .map(contribution -> contribution.group().getNodeId())
             .collect(Collectors.toCollection(HashSet::new));
-    saturatedIds.addAll(findHeavyNodeIds(epoch));
     if (2 * saturatedIds.size() > groups.listNodeIds().size()) {
       // In a burst, the few workers that have caught up show nothing about the plan.
       saturatedIds.clear();
@@ -152,23 +143,6 @@ final class VnodeLoadMeter {
           .forEach(vnode -> loads[vnode] = (long) (OVERLOAD_FACTOR * (double) loads[vnode]));
     }
     return loads;
-  }
-
-  private Set<String> findHeavyNodeIds(List<EpochCommitter.Contribution> epoch) {
-    Map<String, Long> bytesByNodeId = new HashMap<>();
-    for (EpochCommitter.Contribution contribution : epoch) {
-      bytesByNodeId.merge(
-          contribution.group().getNodeId(),
-          contribution.segments().getLast().getStoredBytes(),
-          Long::sum);
-    }
-    double meanBytes =
-        bytesByNodeId.values().stream().mapToLong(Long::longValue).average().orElse(0);
-    double minBytes =
-        Math.max(
-            HEAVY_RELATIVE_LOAD * meanBytes,
-            MIN_HEAVY_BYTES_PER_SECOND * (double) log.getSpec().getCheckpointIntervalMs() / 1e3);
-    return Maps.filterValues(bytesByNodeId, byteCount -> (double) byteCount > minBytes).keySet();
   }
 
   private double sumLoad(String nodeId) {
