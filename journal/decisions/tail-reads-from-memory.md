@@ -22,3 +22,7 @@ Only tail reads use it, so historical reads, repair and the scrub still find dam
 |---|---|---|
 | Blob nodes, core-seconds | 10.3; 9.05; 5.73 | 7.50; 5.52; 5.35 |
 | The same, as a share of the workers' time | 0.45; 0.45; 0.43 | 0.38; 0.39; 0.37 |
+
+## What failed
+
+The simulator's scenarios with production settings inherited the 64 MiB for each node, and 32 parallel seeds exhausted the tests' heap. They now keep 256 KiB.

@@ -50,7 +50,7 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
             defaults.maxSegmentsPerBlob());
     return new NodeSettings(
         CoordinatorOptions.DEFAULTS,
-        BlobServerOptions.DEFAULTS,
+        createProductionBlobOptions(),
         new WorkerOptions(sources, buffers, uploads, readers));
   }
 
@@ -69,6 +69,25 @@ record NodeSettings(CoordinatorOptions coordinator, BlobServerOptions blob, Work
         draws.drawMillis(1500, 5000),
         draws.drawMillis(200, 5000),
         defaults.metadataLimitBytes());
+  }
+
+  /** The nodes of all parallel seeds share one heap, so each keeps fewer recent appends. */
+  private static BlobServerOptions createProductionBlobOptions() {
+    BlobServerOptions defaults = BlobServerOptions.DEFAULTS;
+    BlobServerOptions.Reads reads = defaults.reads();
+    return new BlobServerOptions(
+        defaults.capacityBytes(),
+        defaults.reserveBytes(),
+        defaults.appends(),
+        new BlobServerOptions.Reads(
+            reads.tailConcurrency(),
+            reads.backgroundConcurrency(),
+            reads.maxBackgroundBytes(),
+            reads.maxQueueLength(),
+            reads.maxQueueWait(),
+            reads.maxReplyBytes(),
+            256 << 10),
+        defaults.maintenance());
   }
 
   private static BlobServerOptions drawBlobOptions(Draws draws) {
