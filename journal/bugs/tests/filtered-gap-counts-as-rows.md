@@ -1,6 +1,6 @@
 # The sink model takes an accepted gap of filtered rows for a commit of rows
 
-Open. Seed 10712 of `ordinary` fails at `4d1173c0` and at `38c5ea87` (`simulation/run --replay 10712 --messages`): `BarriersFollowTheirRows: sink0 committed epoch 27 without all its rows of vnode 2`. It is an error of the simulator's sink model. The product writes no wrong row, and the invariant is right.
+Fixed. Seed 10712 of `ordinary` failed at `4d1173c0` and at `38c5ea87` (`simulation/run --replay 10712 --messages`): `BarriersFollowTheirRows: sink0 committed epoch 27 without all its rows of vnode 2`. It is an error of the simulator's sink model. The product writes no wrong row, and the invariant is right.
 
 ## Cause
 
@@ -19,8 +19,8 @@ The frozen worker and the writer groups play no part. The gap's commit, `Simulat
 
 A trace of the failing commit showed two rows in the transaction, with `mayHaveGap` set and both sequences within the rows once committed. With `addFilteredRows` skipped for a commit that meets the conditions of `skipsLostRows`, the seed passes every invariant and `RecoveryCheck`.
 
-## Fix to make
+## Fix
 
-That experiment is less strict: after any possible gap, it would also exempt an ordinary replay of only filtered rows from the invariants. Record each verdict's `skip_to` by sink and generation instead, and treat a commit as a gap only if it wrote no row and its updates equal those points. Then turn `SinkModelIssuesTest` into a regression test.
+That experiment is less strict: after any possible gap, it would also exempt an ordinary replay of only filtered rows from the invariants. So the model records each verdict's `skip_to` by sink and generation, and treats a commit as a gap only if it wrote no row and its updates equal those points. That is stricter than before, when any empty commit within the rows once committed counted as a gap.
 
-That expected failure depends on the seed. If another change of the random draws makes it pass, the error remains, and the test needs a new seed.
+`SinkModelTest` keeps the seed. It reaches this case only until the random draws change.

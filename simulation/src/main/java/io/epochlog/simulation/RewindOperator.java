@@ -6,14 +6,17 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.fake.FakeNode;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkStatus;
+import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.Observer;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +61,21 @@ final class RewindOperator implements Observer {
 
   @Override
   public void observeResponse(FakeNode server, Request request, Response response) {
-    response
-        .getReportSinkTasks()
-        .getSinkTasksList()
-        .forEach(sinkTask -> recordVerdict(sinkTask.getClaimVerdict()));
+    List<ReportSinkTaskResponse> responses = response.getReportSinkTasks().getSinkTasksList();
+    for (int index = 0; index < responses.size(); index++) {
+      recordVerdict(
+          request.getReportSinkTasks().getSinkTasks(index).getSinkTask(),
+          responses.get(index).getClaimVerdict());
+    }
   }
 
-  private void recordVerdict(ClaimVerdict verdict) {
+  private void recordVerdict(SinkTaskId task, ClaimVerdict verdict) {
+    if (verdict.hasSkipTo()) {
+      world
+          .getJob(task.getLogId())
+          .getSink(task.getSinkId())
+          .recordAcceptedGap(task.getGeneration(), verdict.getSkipTo());
+    }
     if (verdict.getRetryReason().contains("a standby has replaced it")) {
       world.recordCoverage(Coverage.FORMER_PRIMARY_REFUSED);
     }

@@ -127,7 +127,8 @@ final class SimulatedConnection implements SinkConnection {
           observer -> observer.observeChanges(sink, List.copyOf(writtenChanges), updates));
       writtenChanges.clear();
       updates.forEach(update -> writtenRows.addAll(sink.getJob().getSavedRows().listRows(update)));
-    } else if (sink.getQuery() != SimulatedQuery.NONE) {
+    } else if (sink.getQuery() != SimulatedQuery.NONE
+        && !(writtenRows.isEmpty() && sink.isAcceptedGap(claim, updates))) {
       addFilteredRows(updates);
     }
     SimulatedSink.Transaction transaction =

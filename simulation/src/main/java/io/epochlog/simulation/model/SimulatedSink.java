@@ -8,15 +8,18 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.simulation.model.SimulatedStore.StoredProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * A transactional store that checks only what the sink contract asks of it: the compare-and-set.
@@ -45,6 +48,10 @@ public final class SimulatedSink {
       List<SourceRow> rows,
       List<ProgressUpdate> updates) {}
 
+  /** The end of a gap that a verdict has told the sink task of {@code generation} to skip. */
+  private record GapEnd(long generation, VnodeProgress progress) {}
+
+  private final Set<GapEnd> gapEnds = new HashSet<>();
   private final World world;
   private final SimulatedJob job;
   private final String id;
@@ -290,10 +297,30 @@ public final class SimulatedSink {
     return true;
   }
 
+  /** Records that the sink task of {@code generation} may skip to {@code end} without rows. */
+  public void recordAcceptedGap(long generation, TruncationPoints end) {
+    for (int index = 0; index < end.getNextSequencesCount(); index++) {
+      gapEnds.add(
+          new GapEnd(
+              generation,
+              new VnodeProgress(
+                  end.getVnodes().getStart() + index,
+                  new Epoch(end.getEpochs(index)),
+                  end.getNextSequences(index))));
+    }
+  }
+
+  boolean isAcceptedGap(SinkClaim claim, List<ProgressUpdate> updates) {
+    return updates.stream()
+        .allMatch(
+            update -> gapEnds.contains(new GapEnd(claim.generation().value(), update.progress())));
+  }
+
   /** An accepted gap covers only rows that were once committed. */
   private boolean skipsLostRows(Transaction transaction) {
     return transaction.rows.isEmpty()
         && replicas.mayHaveGap()
+        && isAcceptedGap(transaction.claim, transaction.updates)
         && transaction.updates.stream()
             .map(ProgressUpdate::progress)
             .allMatch(progress -> progress.nextSequence() <= getHighestRowEnd(progress.vnode()));
