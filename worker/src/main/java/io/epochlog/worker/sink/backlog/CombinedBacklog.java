@@ -10,12 +10,11 @@ import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.RunSection;
 import io.epochlog.rpc.proto.TruncationPoints;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -27,22 +26,27 @@ import java.util.function.ToLongFunction;
 public final class CombinedBacklog {
   /** The sealed changes of one transaction, in ascending order of their vnodes. */
   public static final class Selection {
-    private final List<VnodeChanges> changes;
-    private final List<ProgressUpdate> updates;
+    private final List<VnodeChanges> changes = new ArrayList<>();
+    private final List<ProgressUpdate> updates = new ArrayList<>();
+    private long changeCount;
 
-    private Selection(Collection<VnodeBacklog> vnodes) {
-      changes = vnodes.stream().map(vnode -> requireNonNull(vnode.findSealedChanges())).toList();
-      updates = vnodes.stream().map(VnodeBacklog::createUpdate).toList();
+    private Selection(List<VnodeBacklog> vnodes) {
+      for (VnodeBacklog vnode : vnodes) {
+        VnodeChanges sealed = requireNonNull(vnode.findSealedChanges());
+        changes.add(sealed);
+        updates.add(vnode.createUpdate());
+        changeCount += sealed.countChanges();
+      }
     }
 
     /** Returns the progress of each vnode. */
     public List<ProgressUpdate> getUpdates() {
-      return updates;
+      return Collections.unmodifiableList(updates);
     }
 
     /** Returns at least the changes that the sink gets. */
     public long countChanges() {
-      return changes.stream().mapToLong(VnodeChanges::countChanges).sum();
+      return changeCount;
     }
 
     List<VnodeChanges> getChanges() {
@@ -84,18 +88,31 @@ public final class CombinedBacklog {
 
   /** Returns whether any table follows no gap. Needs a boundary. */
   public boolean hasCommittableTables() {
-    return backlogs.stream().anyMatch(backlog -> backlog.hasChanges() && !backlog.hasGap());
+    for (VnodeBacklog backlog : backlogs) {
+      if (backlog.hasChanges() && !backlog.hasGap()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns whether there are changes besides {@code selection}. Needs a boundary. */
   public boolean hasOtherChanges(Selection selection) {
-    return backlogs.stream().anyMatch(VnodeBacklog::hasUnsealedChanges)
-        || backlogs.stream().filter(VnodeBacklog::hasChanges).count() > selection.changes.size();
+    int sealedCount = 0;
+    for (VnodeBacklog backlog : backlogs) {
+      if (backlog.hasUnsealedChanges()) {
+        return true;
+      }
+      sealedCount += backlog.hasChanges() ? 1 : 0;
+    }
+    return sealedCount > selection.changes.size();
   }
 
   /** Advances the committed points over epochs that need no transaction. Needs a boundary. */
   public void skipDeliveredEpochs() {
-    backlogs.forEach(VnodeBacklog::skipDeliveredEpochs);
+    for (VnodeBacklog backlog : backlogs) {
+      backlog.skipDeliveredEpochs();
+    }
   }
 
   /**
@@ -103,7 +120,9 @@ public final class CombinedBacklog {
    * end with one epoch. Needs a boundary.
    */
   Optional<StreamRange> findGap() {
-    backlogs.forEach(VnodeBacklog::extendRefusedGap);
+    for (VnodeBacklog backlog : backlogs) {
+      backlog.extendRefusedGap();
+    }
     return findGapFrom(0)
         .map(gap -> describeRows(gap.vnodes(), VnodeBacklog::getCommitted, gap.lastEpoch()));
   }
@@ -158,9 +177,9 @@ public final class CombinedBacklog {
 
   /** Records that a transaction has committed {@code selection}. */
   public void commitTables(Selection selection) {
-    selection
-        .getUpdates()
-        .forEach(update -> getBacklog(update.progress().vnode()).commitSealedChanges());
+    for (VnodeChanges changes : selection.changes) {
+      getBacklog(changes.vnode()).commitSealedChanges();
+    }
   }
 
   /** Makes the rows of {@code selection} a gap. */
@@ -183,7 +202,8 @@ public final class CombinedBacklog {
    */
   Selection selectTables(Predicate<VnodeBacklog> maySeal, long maxChangeCount, int maxTableCount) {
     boolean seals = !hasSealedTables();
-    SortedMap<Integer, VnodeBacklog> selected = new TreeMap<>();
+    List<VnodeBacklog> selected = new ArrayList<>();
+    int wrappedCount = 0;
     long changeCount = 0;
     for (int step = 0, first = cursor;
         step < backlogs.size() && selected.size() < maxTableCount;
@@ -198,22 +218,28 @@ public final class CombinedBacklog {
         break;
       }
       if (seals) {
-        backlog.sealChanges();
+        backlog.sealChanges(changes);
         cursor = (first + step + 1) % backlogs.size();
       }
       if (changes.isExact()) {
-        selected.put(backlog.getVnode(), backlog);
+        selected.add(backlog);
+        wrappedCount += first + step >= backlogs.size() ? 1 : 0;
       } else {
         backlog.refuseSealedChanges();
       }
     }
-    return new Selection(selected.values());
+    Collections.rotate(selected, wrappedCount);
+    return new Selection(selected);
   }
 
   /** Returns whether a transaction has left tables that can be committed now. */
   public boolean hasSealedTables() {
-    return backlogs.stream()
-        .anyMatch(backlog -> backlog.findSealedChanges() != null && !backlog.hasGap());
+    for (VnodeBacklog backlog : backlogs) {
+      if (backlog.findSealedChanges() != null && !backlog.hasGap()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the sections and snapshots by vnode, and then in log order. */
@@ -227,12 +253,12 @@ public final class CombinedBacklog {
     backlogs.forEach(backlog -> backlog.adoptSections(byVnode.get(backlog.getVnode()), nowNanos));
   }
 
-  boolean hasSections() {
-    return backlogs.stream().anyMatch(VnodeBacklog::hasSections);
-  }
-
-  boolean hasGaps() {
-    return backlogs.stream().anyMatch(VnodeBacklog::hasGap);
+  long findMinScannedEpoch() {
+    long epoch = Long.MAX_VALUE;
+    for (VnodeBacklog backlog : backlogs) {
+      epoch = Math.min(epoch, backlog.getScanned().epoch());
+    }
+    return epoch;
   }
 
   VnodeRange getVnodes() {

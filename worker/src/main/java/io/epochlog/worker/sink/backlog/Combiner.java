@@ -20,7 +20,6 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.TableDefinition;
 import java.time.Duration;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -177,20 +176,21 @@ public final class Combiner {
     long limitBytes = pool.computeLimitBytes(this);
     if (isAtBoundary()) {
       discardLostRuns(/* includesSealed= */ !connected);
-      discardTables(limitBytes);
     }
-    LongSummaryStatistics changeCounts =
-        backlog.summarizeValues(vnode -> vnode.getOpenSize().changeCount());
     long nowNanos = context.loop().getNanoTime();
-    oldestTableNanos =
-        nowNanos - backlog.summarizeValues(vnode -> vnode.getAgeNanos(nowNanos)).getMax();
-    allocatedBytes = sumAllocatedBytes();
-    hasSections = backlog.hasSections();
+    BacklogSummary summary = BacklogSummary.summarizeBacklogs(backlog.listBacklogs(), nowNanos);
+    if (isAtBoundary() && discardTables(summary, limitBytes)) {
+      summary = BacklogSummary.summarizeBacklogs(backlog.listBacklogs(), nowNanos);
+    }
+    oldestTableNanos = nowNanos - summary.maxAgeNanos();
+    allocatedBytes = summary.allocatedBytes();
+    hasSections = summary.hasSections();
     hasChanges = allocatedBytes > 0 || hasSections;
-    openChangeCount = changeCounts.getSum();
+    openChangeCount = summary.openChangeCount();
+    boolean hasFullTable = summary.maxOpenChangeCount() >= maxTableChangeCount;
     double startLimitBytes = runPolicy.computeStartLimitBytes(limitBytes, hasSections);
     boolean isBlocked =
-        (connected && (backlog.hasGaps() || changeCounts.getMax() >= maxTableChangeCount))
+        (connected && (summary.hasGaps() || hasFullTable))
             || (openChangeCount >= transactionChangeCount
                 && !repeats.hasRepeatingKeys(allocatedBytes / startLimitBytes));
     if (isBlocked || !mayWriteRuns()) {
@@ -203,7 +203,7 @@ public final class Combiner {
             || (!runs.hasRound()
                 && ((evicted && !mayWriteRuns())
                     || allocatedBytes >= startLimitBytes
-                    || changeCounts.getMax() >= maxTableChangeCount));
+                    || hasFullTable));
   }
 
   /**
@@ -424,16 +424,19 @@ public final class Combiner {
 
   /**
    * Drops the tables for which there is no memory any more, and those after an order barrier that a
-   * rewind has brought back.
+   * rewind has brought back. Returns false if nothing has changed.
    */
-  private void discardTables(long limitBytes) {
+  private boolean discardTables(BacklogSummary summary, long limitBytes) {
     long lastReadableEpoch = log.findLastReadableEpoch().orElse(Long.MAX_VALUE);
     // A connected sink task frees memory by committing.
-    long excessBytes = connected ? 0 : sumAllocatedBytes() - limitBytes;
+    long excessBytes = connected ? 0 : summary.allocatedBytes() - limitBytes;
     if (excessBytes > 0
         && mayWriteRuns()
         && runPolicy.needsEviction((double) limitBytes, connected)) {
       excessBytes = 0;
+    }
+    if (excessBytes <= 0 && summary.maxScannedEpoch() <= lastReadableEpoch) {
+      return false;
     }
     for (VnodeBacklog vnode : backlog.listBacklogs().reversed()) {
       boolean passesBarrier =
@@ -448,6 +451,7 @@ public final class Combiner {
         closeStream();
       }
     }
+    return true;
   }
 
   /** A sink task that keeps up writes none. */
@@ -473,13 +477,15 @@ public final class Combiner {
    * again, if there are any.
    */
   private Optional<Predicate<VnodeBacklog>> findVnodesAhead() {
+    if (!isCatchingUp()) {
+      return Optional.empty();
+    }
     long streamEpoch = getScannedEpoch();
     long middleEpoch = (streamEpoch + log.findLastReadableEpoch().orElse(streamEpoch)) / 2;
     Predicate<VnodeBacklog> isAhead =
         vnode ->
             vnode.getScanned().epoch() > middleEpoch + 1 && vnode.hasChanges() && !vnode.hasGap();
-    return Optional.of(isAhead)
-        .filter(_ -> isCatchingUp() && backlog.listBacklogs().stream().anyMatch(isAhead));
+    return Optional.of(isAhead).filter(_ -> backlog.listBacklogs().stream().anyMatch(isAhead));
   }
 
   /** Returns whether the stream has reached failed epochs or an invalid index. */
@@ -489,11 +495,7 @@ public final class Combiner {
   }
 
   private long getScannedEpoch() {
-    return backlog.summarizeValues(vnode -> vnode.getScanned().epoch()).getMin();
-  }
-
-  private long sumAllocatedBytes() {
-    return backlog.summarizeValues(VnodeBacklog::getAllocatedBytes).getSum();
+    return backlog.findMinScannedEpoch();
   }
 
   private void closeStream() {

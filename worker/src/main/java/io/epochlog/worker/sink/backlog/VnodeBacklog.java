@@ -269,12 +269,13 @@ final class VnodeBacklog {
     gapEpoch = Math.max(committed.epoch(), stored.epoch().value());
   }
 
-  /** Requires unsealed changes that end with a whole epoch, and no sealed ones. */
-  void sealChanges() {
-    VnodeChanges changes = requireNonNull(findUnsealedChanges());
+  /** Requires the result of {@link #findUnsealedChanges}, and no sealed changes. */
+  void sealChanges(VnodeChanges changes) {
     Preconditions.checkState(sealed == null, "vnode %s has sealed changes already", vnode);
     sealed = new Sealed(changes, changes.table() == null ? null : snapshot, unsealedNanos);
-    sections.subList(0, changes.sections().size()).clear();
+    if (!sections.isEmpty()) {
+      sections.subList(0, changes.sections().size()).clear();
+    }
     if (changes.table() != null) {
       open = null;
       snapshot = null;
@@ -307,7 +308,7 @@ final class VnodeBacklog {
   /** Adds the open table to a gap of refused rows, so that the gaps of all vnodes end together. */
   void extendRefusedGap() {
     if (open != null && sealed == null && sections.isEmpty() && hasGap() && !hasLostRows()) {
-      sealChanges();
+      sealChanges(requireNonNull(findUnsealedChanges()));
       refuseSealedChanges();
     }
   }
@@ -388,7 +389,7 @@ final class VnodeBacklog {
         scanned);
     return new VnodeChanges(
         vnode,
-        sections.subList(firstIndex, sections.size()),
+        firstIndex == sections.size() ? List.of() : sections.subList(firstIndex, sections.size()),
         last.table(),
         firstIndex == sections.size()
             ? last.start()

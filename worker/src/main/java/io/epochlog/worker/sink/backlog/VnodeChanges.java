@@ -37,8 +37,11 @@ record VnodeChanges(
 
   /** Counts a key once for each part that has it. */
   long countChanges() {
-    return sections.stream().mapToLong(RunSection::getChangeCount).sum()
-        + (table == null ? 0 : table.getSize().changeCount());
+    long changeCount = table == null ? 0 : table.getSize().changeCount();
+    for (int index = 0; index < sections.size(); index++) {
+      changeCount += sections.get(index).getChangeCount();
+    }
+    return changeCount;
   }
 
   boolean isExact() {
