@@ -31,13 +31,7 @@ public final class QueryPlans {
     }
     return new Schema(
         listColumns(sink.getQuery(), logSchema).stream()
-            .map(
-                column ->
-                    new Column(
-                        column.getName(),
-                        column.getAggregate() == QueryColumn.Aggregate.COUNT
-                            ? ColumnType.INT64
-                            : getType(column.getValue(), logSchema)))
+            .map(column -> new Column(column.getName(), getOutputType(column, logSchema)))
             .toList(),
         sink.getQuery().getKeyList());
   }
@@ -151,6 +145,14 @@ public final class QueryPlans {
   public static String describeChange(String sinkName) {
     return "sink %1$s cannot change its query, because its table would mix two meanings; use sink add --replace %1$s, or add a sink with another table"
         .formatted(sinkName);
+  }
+
+  private static ColumnType getOutputType(QueryColumn column, Schema logSchema) {
+    return switch (column.getAggregate()) {
+      case COUNT -> ColumnType.INT64;
+      case AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> ColumnType.FLOAT64;
+      default -> getType(column.getValue(), logSchema);
+    };
   }
 
   private static QueryPlan normalizePlan(QueryPlan plan, Schema logSchema) {

@@ -30,13 +30,28 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
    *
    * @param sumCounts present for a sum whose values can be null and can be retracted
    * @param isInternal whether the column is a count that only {@code sumCounts} needs. Such columns
-   *     follow the selected ones.
+   *     are the last.
+   * @param isHidden whether the column is state of an {@code ORDERED} or {@code DERIVED} column,
+   *     and no part of the query's result. Such columns follow the selected ones.
+   * @param orderIndex for {@link MergeFunction#ORDERED}, the index of the column that decides
+   *     between two values; otherwise -1
+   * @param statistic present for {@link MergeFunction#DERIVED}
    */
   public record MergedColumn(
-      MergeFunction function, Optional<SumCounts> sumCounts, boolean isInternal) {
+      MergeFunction function,
+      Optional<SumCounts> sumCounts,
+      boolean isInternal,
+      boolean isHidden,
+      int orderIndex,
+      Optional<Statistic> statistic) {
     /** Creates a selected column without {@code sumCounts}. */
     public MergedColumn(MergeFunction function) {
-      this(function, Optional.empty(), false);
+      this(function, Optional.empty(), false, false, -1, Optional.empty());
+    }
+
+    /** Returns whether the column is in the query's result. */
+    public boolean isSelected() {
+      return !isInternal && !isHidden;
     }
   }
 
@@ -102,6 +117,8 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
           case MIN -> MergeFunction.MIN;
           case MAX -> MergeFunction.MAX;
           case LAST -> MergeFunction.LAST;
+          case ORDERED -> MergeFunction.ORDERED;
+          case AVG, VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP -> MergeFunction.DERIVED;
           case UNRECOGNIZED ->
               throw new IllegalArgumentException(
                   "column %s has the unknown aggregate %d"
@@ -113,6 +130,11 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
         column.hasSumCounts()
             ? Optional.of(new SumCounts(counts.getValueCountIndex(), counts.getRowCountIndex()))
             : Optional.empty(),
-        column.getInternal());
+        column.getInternal(),
+        column.getHidden(),
+        function == MergeFunction.ORDERED ? column.getStateIndexes(0) : -1,
+        function == MergeFunction.DERIVED
+            ? Optional.of(Statistic.fromColumn(column))
+            : Optional.empty());
   }
 }

@@ -25,7 +25,8 @@ public final class ChangeBatch {
   }
 
   /**
-   * Returns the changes as rows. They have no common epoch, and zero in the place of a wide sum.
+   * Returns the changes as rows. They have no common epoch, and zero or an empty text in the place
+   * of a wide sum.
    */
   public RowBatch getRows() {
     return rows;

@@ -17,7 +17,8 @@ public enum MergeFunction {
   /**
    * Adds exactly. The column has the type of the summed values, so the sum can exceed that type. A
    * float counts as its shortest decimal form, and can be NaN or infinite only in {@code
-   * writeRows}.
+   * writeRows}. A string column holds numbers that fit no other type, as plain decimal text or as
+   * {@code NaN}, {@code Infinity} or {@code -Infinity}.
    */
   SUM,
 
@@ -28,7 +29,20 @@ public enum MergeFunction {
   MAX,
 
   /** Replaces the stored value. */
-  LAST;
+  LAST,
+
+  /**
+   * Keeps the value of the side that has the greater text in the {@link #MAX} column {@link
+   * Aggregation.MergedColumn#orderIndex}. Equal texts have equal values, and both columns are null
+   * together.
+   */
+  ORDERED,
+
+  /**
+   * Is null in every partial aggregate. After each merge, the sink computes it as {@link
+   * Aggregation.MergedColumn#statistic} says. The column's type is float64.
+   */
+  DERIVED;
 
   /** Returns whether the column identifies the group. */
   public boolean isKey() {

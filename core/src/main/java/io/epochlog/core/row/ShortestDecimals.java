@@ -20,6 +20,11 @@ public final class ShortestDecimals {
         : printed;
   }
 
+  /** Returns false if the text of a number at {@code row} is NaN or an infinity. */
+  public static boolean isFiniteText(ColumnVector texts, int row) {
+    return texts.getLength(row) == 0 || texts.getData()[texts.getOffsets()[row + 1] - 1] <= '9';
+  }
+
   /** Like {@link #convertDouble} for a float32. */
   public static BigDecimal convertFloat(float value) {
     BigDecimal printed = new BigDecimal(Float.toString(value));

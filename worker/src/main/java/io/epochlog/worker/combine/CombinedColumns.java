@@ -1,5 +1,6 @@
 package io.epochlog.worker.combine;
 
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
@@ -15,9 +16,11 @@ final class CombinedColumns {
   /** Null for the key columns. */
   private final @Nullable CombinedColumn[] columns;
 
+  private final TableDefinition definition;
   private int capacity;
 
   CombinedColumns(TableDefinition definition) {
+    this.definition = definition;
     columns = new @Nullable CombinedColumn[definition.schema.getColumnCount()];
     for (int index = 0; index < columns.length; index++) {
       columns[index] = definition.createColumn(index);
@@ -36,10 +39,22 @@ final class CombinedColumns {
 
   /** See {@link CombinedColumn#addValues}. */
   void addValues(RowBatch rows, int[] entries, int fromRow, int toRow) {
-    for (int index = 0; index < columns.length; index++) {
+    byte[] codes = rows.getOperationCodes();
+    // The order of an ordered value is in a later column, which must be merged first.
+    for (int index = columns.length - 1; index >= 0; index--) {
       CombinedColumn column = columns[index];
-      if (column != null) {
-        column.addValues(rows.getColumn(index), rows.getOperationCodes(), entries, fromRow, toRow);
+      if (column == null) {
+        continue;
+      }
+      int orderIndex = definition.getOrderIndex(index);
+      if (orderIndex < 0 || !(columns[orderIndex] instanceof ValueColumn order)) {
+        column.addValues(rows.getColumn(index), codes, entries, fromRow, toRow);
+        continue;
+      }
+      for (int row = fromRow; row < toRow; row++) {
+        if (order.holdsValue(entries[row], rows.getColumn(orderIndex), row)) {
+          column.addValues(rows.getColumn(index), codes, entries, row, row + 1);
+        }
       }
     }
   }
@@ -82,13 +97,17 @@ final class CombinedColumns {
   boolean canCombineFloats(RowBatch rows, int fromRow, int toRow) {
     for (int index = 0; index < columns.length; index++) {
       ColumnVector values = rows.getColumn(index);
-      if (columns[index] instanceof ValueColumn || !values.getDefinition().type().isFloat()) {
+      ColumnType type = values.getDefinition().type();
+      boolean isSum = columns[index] instanceof SumColumn;
+      if (isSum
+          ? !type.isFloat() && !type.isVariableWidth()
+          : columns[index] != null || !type.isFloat()) {
         continue;
       }
       for (int row = fromRow; row < toRow; row++) {
-        if (!(columns[index] == null
-            ? FloatValues.isCanonicalKey(values, row)
-            : FloatValues.isSummable(values, row))) {
+        if (!(isSum
+            ? FloatValues.isSummable(values, row)
+            : FloatValues.isCanonicalKey(values, row))) {
           return false;
         }
       }

@@ -6,7 +6,7 @@ import io.epochlog.core.row.ValueOrder;
 import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 
-/** Reads the values of float32 and float64 columns. */
+/** Reads the values of float32 and float64 columns, and of text that is summed. */
 final class FloatValues {
   private FloatValues() {}
 
@@ -26,6 +26,9 @@ final class FloatValues {
    * large float is another integer than the float, and a table's column type decides which counts.
    */
   static boolean isSummable(ColumnVector values, int row) {
+    if (values.getLongVectorCount() == 0) {
+      return ShortestDecimals.isFiniteText(values, row);
+    }
     double value = getDouble(values, row);
     return Math.abs(value) <= (isFloat32(values) ? 0x1p24 : 0x1p53)
         || (Double.isFinite(value)

@@ -36,6 +36,10 @@ final class SumColumn implements CombinedColumn {
   @Override
   public void addValues(
       ColumnVector values, byte[] operationCodes, int[] entries, int fromRow, int toRow) {
+    if (type.isVariableWidth()) {
+      addTexts(values, operationCodes, entries, fromRow, toRow);
+      return;
+    }
     long[] highBits = values.getLongVector(0);
     long[] lowBits = values.getLongVector(values.getLongVectorCount() - 1);
     boolean hasOneLongVector = values.getLongVectorCount() == 1;
@@ -83,6 +87,10 @@ final class SumColumn implements CombinedColumn {
       output.setWideSum(columnIndex, row, widePart.add(BigDecimal.valueOf(unscaled, type.scale())));
       unscaled = 0;
     }
+    if (type.isVariableWidth()) {
+      column.getOffsets()[row + 1] = column.getOffsets()[row];
+      return;
+    }
     column.getLongVector(0)[row] = unscaled >> (Long.SIZE - 1);
     column.getLongVector(column.getLongVectorCount() - 1)[row] = unscaled;
   }
@@ -93,6 +101,20 @@ final class SumColumn implements CombinedColumn {
         + nonNullEntries.getAllocatedBytes()
         + (long) Integer.BYTES * wideParts.length
         + (long) WIDE_PART_BYTES * widePartCount;
+  }
+
+  /** A change has an empty text in the place of its wide sum. */
+  private void addTexts(
+      ColumnVector values, byte[] operationCodes, int[] entries, int fromRow, int toRow) {
+    for (int row = fromRow; row < toRow; row++) {
+      if (!values.isNull(row)) {
+        nonNullEntries.setEntry(entries[row], true);
+      }
+      if (values.getLength(row) > 0) {
+        BigDecimal value = new BigDecimal(values.getString(row));
+        addWide(entries[row], Operation.isRetraction(operationCodes[row]) ? value.negate() : value);
+      }
+    }
   }
 
   private void addUnscaled(int entry, long value) {

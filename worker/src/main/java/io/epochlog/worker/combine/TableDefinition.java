@@ -85,8 +85,16 @@ public final class TableDefinition {
       case COUNT, SUM -> new SumColumn(type);
       case MIN -> new ValueColumn(type, ValueColumn.Choice.LEAST);
       case MAX -> new ValueColumn(type, ValueColumn.Choice.GREATEST);
-      case LAST -> new ValueColumn(type, ValueColumn.Choice.LAST_VALUE);
+      case LAST, ORDERED -> new ValueColumn(type, ValueColumn.Choice.LAST_VALUE);
+      case DERIVED -> new CombinedColumn.Derived();
     };
+  }
+
+  /** See {@link Aggregation.MergedColumn#orderIndex}. */
+  int getOrderIndex(int columnIndex) {
+    return rule instanceof Aggregation aggregation
+        ? aggregation.columns().get(columnIndex).orderIndex()
+        : -1;
   }
 
   @Override

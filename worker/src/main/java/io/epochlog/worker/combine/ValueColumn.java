@@ -112,10 +112,22 @@ final class ValueColumn implements CombinedColumn {
     return byteCount;
   }
 
+  /** Returns whether the value at {@code row} is not null, and equals that of {@code entry}. */
+  boolean holdsValue(int entry, ColumnVector values, int row) {
+    return !values.isNull(row)
+        && nonNullEntries.hasEntry(entry)
+        && compareValue(entry, values, row) == 0;
+  }
+
   private boolean replacesValue(int entry, ColumnVector values, int row) {
     if (choice == Choice.LAST_VALUE || !nonNullEntries.hasEntry(entry)) {
       return true;
     }
+    int order = compareValue(entry, values, row);
+    return choice == Choice.LEAST ? order < 0 : order > 0;
+  }
+
+  private int compareValue(int entry, ColumnVector values, int row) {
     int order = 0;
     if (vectors.length == 0) {
       byte[] stored = requireNonNull(variableValues[entry]);
@@ -129,7 +141,7 @@ final class ValueColumn implements CombinedColumn {
           ValueOrder.compareLongs(
               type, index, values.getLongVector(index)[row], vectors[index].getValue(entry));
     }
-    return choice == Choice.LEAST ? order < 0 : order > 0;
+    return order;
   }
 
   private void setVariableValue(int entry, ColumnVector values, int row) {

@@ -232,6 +232,11 @@ final class PostgresSession implements SqlSession {
   }
 
   @Override
+  public String getQuotientTypeName() {
+    return "numeric";
+  }
+
+  @Override
   public String getNullableKeyConstraint() throws SQLException, SinkException {
     int version = requireNonNull(connection).getMetaData().getDatabaseMajorVersion();
     if (version < UniqueKey.NULLS_NOT_DISTINCT_VERSION) {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql;
 
+import io.epochlog.client.connector.Statistic;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.Aggregation;
@@ -117,11 +118,21 @@ public record SqlSinkOptions(
     return aggregation != null && getMergeFunction(bufferIndex) == MergeFunction.NULLABLE_KEY;
   }
 
-  /**
-   * Returns whether the column at {@code columnIndex} is a count that the query does not select.
-   */
+  /** Returns whether the column at {@code columnIndex} is state that the query does not select. */
   public boolean isInternal(int columnIndex) {
-    return aggregation != null && aggregation.columns().get(columnIndex).isInternal();
+    return aggregation != null && !aggregation.columns().get(columnIndex).isSelected();
+  }
+
+  /** Returns how the column at {@code bufferIndex} is computed from others, if it is. */
+  public Optional<Statistic> findStatistic(int bufferIndex) {
+    return aggregation != null && bufferIndex < schema.getColumnCount()
+        ? aggregation.columns().get(bufferIndex).statistic()
+        : Optional.empty();
+  }
+
+  /** See {@link Aggregation.MergedColumn#orderIndex}. */
+  public int getOrderIndex(int columnIndex) {
+    return requireNonNull(aggregation).columns().get(columnIndex).orderIndex();
   }
 
   /** Returns whether several connections update one group. */

@@ -96,6 +96,8 @@ final class SqliteRowWriter implements RowWriter {
     addFunction = new ExactAddFunction(converters);
     org.sqlite.Function.create(connection, ExactAddFunction.NAME, addFunction);
     org.sqlite.Function.create(connection, CompareFunction.NAME, new CompareFunction(columns));
+    org.sqlite.Function.create(
+        connection, StatisticFunction.NAME, new StatisticFunction(options, converters));
     rowIdIndex =
         Iterables.indexOf(columns, column -> column.target().name().equals(table.rowIdColumn()));
     floatKeyIndexes =

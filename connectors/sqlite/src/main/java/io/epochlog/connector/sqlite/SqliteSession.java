@@ -229,6 +229,11 @@ final class SqliteSession implements SqlSession {
     return "";
   }
 
+  @Override
+  public String getQuotientTypeName() {
+    return "REAL";
+  }
+
   /** The index admits equal keys with a null, but the only writer inserts no key that exists. */
   @Override
   public String getNullableKeyConstraint() {

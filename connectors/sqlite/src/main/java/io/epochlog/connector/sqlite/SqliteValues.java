@@ -48,7 +48,11 @@ final class SqliteValues {
   }
 
   boolean keepsNonFinite() {
-    return isFloat && column.keepsNonFinite();
+    return (isFloat || isSummedText()) && column.keepsNonFinite();
+  }
+
+  boolean storesText() {
+    return affinity == Affinity.TEXT;
   }
 
   RejectedRowException createError(String description) {
@@ -106,7 +110,7 @@ final class SqliteValues {
       case FLOAT32 -> convertFloat(values.getFloat(row));
       case FLOAT64 -> convertDouble(values.getDouble(row));
       case DECIMAL -> convertDecimal(values.getDecimal(row));
-      case STRING, JSON -> convertText(values.getString(row));
+      case STRING, JSON -> isSummed ? values.getString(row) : convertText(values.getString(row));
       case BYTES -> values.getBytes(row);
       case UUID -> values.getUuid(row).toString();
       case DATE -> values.getDate(row).toString();
@@ -178,6 +182,10 @@ final class SqliteValues {
       throw createError("text that SQLite would convert to a number");
     }
     return value;
+  }
+
+  private boolean isSummedText() {
+    return isSummed && column.source().type().isVariableWidth();
   }
 
   private boolean convertsNumericText() {

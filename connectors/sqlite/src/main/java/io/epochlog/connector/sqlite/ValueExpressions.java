@@ -1,5 +1,6 @@
 package io.epochlog.connector.sqlite;
 
+import static java.util.stream.Collectors.joining;
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.WriteMode;
@@ -27,11 +28,22 @@ record ValueExpressions(
     return switch (options.getMergeFunction(column.bufferIndex())) {
       case KEY, NULLABLE_KEY -> value;
       case COUNT, SUM -> buildNullableSum(column);
-      case MIN -> buildExtremum(column, "<");
-      case MAX -> buildExtremum(column, ">");
+      case MIN -> buildChoice(column, column, "<");
+      case MAX -> buildChoice(column, column, ">");
       case LAST ->
           "coalesce(iif(%s > 0, %s, NULL), %s)".formatted(getSign(), value, getStoredValue(column));
+      case ORDERED -> buildOrderedValue(column);
+      case DERIVED ->
+          options.findStatistic(column.bufferIndex()).orElseThrow().listStateIndexes().stream()
+              .map(index -> buildValue(columns.get(index)))
+              .collect(
+                  joining(", ", StatisticFunction.NAME + "(" + column.bufferIndex() + ", ", ")"));
     };
+  }
+
+  private String buildOrderedValue(ColumnMapping column) {
+    ColumnMapping order = columns.get(options.getOrderIndex(column.bufferIndex()));
+    return buildChoice(column, order, ">");
   }
 
   private String buildNullableSum(ColumnMapping column) {
@@ -69,11 +81,12 @@ record ValueExpressions(
             columns.indexOf(column));
   }
 
-  private String buildExtremum(ColumnMapping column, String operator) {
-    String value = getParameter(column);
+  /** Chooses the value of {@code result} from the side that wins a comparison of {@code column}. */
+  private String buildChoice(ColumnMapping result, ColumnMapping column, String operator) {
     if (!hasStoredRow) {
-      return value;
+      return getParameter(result);
     }
+    String value = getParameter(column);
     String stored = column.getSqlName();
     String comparison =
         switch (column.source().type().kind()) {
@@ -89,8 +102,8 @@ record ValueExpressions(
                   .formatted(
                       value, operator, stored, CompareFunction.NAME, columns.indexOf(column));
         };
-    return "CASE WHEN %1$s IS NULL THEN %2$s WHEN %2$s IS NULL THEN %1$s WHEN %3$s THEN %1$s ELSE %2$s END"
-        .formatted(value, stored, comparison);
+    return "CASE WHEN %1$s IS NULL THEN %5$s WHEN %2$s IS NULL THEN %4$s WHEN %3$s THEN %4$s ELSE %5$s END"
+        .formatted(value, stored, comparison, getParameter(result), result.getSqlName());
   }
 
   private String getStoredValue(ColumnMapping column) {

@@ -122,6 +122,7 @@ final class PartPlanner {
       if (!layout.isGrouped() && !group.hasDelete) {
         deleteNullFields(group);
       }
+      updateStatistics(group);
     }
     guard.updateEntries(changedGroups);
     for (Group group : changedGroups) {
@@ -279,7 +280,27 @@ final class PartPlanner {
     }
   }
 
+  private void updateStatistics(Group group) throws SinkException {
+    try {
+      for (int column : layout.dependentFields().updateStatistics(group.values)) {
+        part.deleteField(group.key, layout.fields().get(column));
+        group.hasDelete = true;
+      }
+    } catch (NumberFormatException _) {
+      throw createTypeError("with a count or a sum");
+    }
+  }
+
+  private SinkException createTypeError(String fieldName) {
+    return new SinkException(
+        SinkException.Kind.REJECTED,
+        "field %s of a key with the prefix %s has a value of another type"
+            .formatted(fieldName, options.keySpace().prefix()),
+        null);
+  }
+
   private void mergeChange(Group group, Change change, SumRules sumRules) throws SinkException {
+    layout.dependentFields().mergeOrderedValues(group.values, change.values());
     for (int column = 0; column < group.values.length; column++) {
       byte[] stored = group.values[column];
       byte[] value = change.values().get(column);
@@ -287,13 +308,7 @@ final class PartPlanner {
         group.values[column] =
             stored == null ? value : layout.mergers().get(column).mergeValue(stored, value);
         if (group.values[column] == null) {
-          throw new SinkException(
-              SinkException.Kind.REJECTED,
-              "field %s of a key with the prefix %s has a value of another type"
-                  .formatted(
-                      Iterables.get(layout.fieldNames(), column, "of internal counts"),
-                      options.keySpace().prefix()),
-              null);
+          throw createTypeError(Iterables.get(layout.fieldNames(), column, "of internal counts"));
         }
       }
     }

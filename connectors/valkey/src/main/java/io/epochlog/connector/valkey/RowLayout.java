@@ -26,6 +26,7 @@ record RowLayout(
     List<byte[]> fields,
     List<ValueMerger> mergers,
     List<CountedSum> sums,
+    DependentFields dependentFields,
     boolean isGrouped,
     String countsKey,
     String tag) {
@@ -63,6 +64,7 @@ record RowLayout(
         Script.encodeStrings(fieldNames),
         mergers,
         sums,
+        new DependentFields(options),
         options.aggregation().isPresent(),
         countsKey,
         KeyList.formatTag(claim.sinkId().toString()));

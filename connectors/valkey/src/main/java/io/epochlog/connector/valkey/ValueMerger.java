@@ -21,6 +21,8 @@ interface ValueMerger {
             }
             return (order.getAsInt() < 0) == (function == MergeFunction.MIN) ? stored : value;
           };
+      // DependentFields merges these.
+      case ORDERED, DERIVED -> (stored, _) -> stored;
       case LAST, KEY, NULLABLE_KEY -> (_, value) -> value;
     };
   }

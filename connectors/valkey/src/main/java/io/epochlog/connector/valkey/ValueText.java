@@ -115,7 +115,7 @@ final class ValueText {
     };
   }
 
-  private static String formatFloat(double value, DoubleFunction<BigDecimal> convertValue) {
+  static String formatFloat(double value, DoubleFunction<BigDecimal> convertValue) {
     if (!Double.isFinite(value)) {
       return Double.toString(value);
     }

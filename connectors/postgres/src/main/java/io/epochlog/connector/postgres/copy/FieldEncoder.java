@@ -136,6 +136,7 @@ public final class FieldEncoder {
   boolean canCopyBytes(ColumnVector values, CopyChunk chunk) throws SQLException {
     if (!sourceType.isVariableWidth()
         || format == WireFormat.UUID
+        || format == WireFormat.NUMERIC
         || format == WireFormat.ARRAY_LITERAL) {
       return false;
     }
@@ -173,13 +174,12 @@ public final class FieldEncoder {
 
   private WireFormat selectFormat() throws SinkException {
     Kind kind = sourceType.kind();
-    boolean isNumber =
-        isInteger || kind == Kind.DECIMAL || kind == Kind.FLOAT32 || kind == Kind.FLOAT64;
+    boolean isNumber = isInteger || sourceType.isNumber() || column.isSummed();
     boolean isText = kind == Kind.STRING || kind == Kind.JSON;
     if (targetType.isArray()) {
       return requireSource(isText, kind == Kind.JSON ? WireFormat.ARRAY_LITERAL : WireFormat.TEXT);
     }
-    if (targetType.isText() || targetType.needsTextInput(sourceType)) {
+    if (targetType.isText() || targetType.needsTextInput(column)) {
       return requireSource(kind != Kind.BYTES, WireFormat.TEXT);
     }
     return switch (targetType.receiveFunction()) {
@@ -275,13 +275,14 @@ public final class FieldEncoder {
   /** The shortest decimal form of a large float is another integer than the float. */
   private BigDecimal getExactDecimal(ColumnVector values, int row) throws SQLException {
     BigDecimal shortest = getDecimal(values, row);
-    return sourceType.kind() == Kind.DECIMAL ? shortest : new BigDecimal(getDouble(values, row));
+    return sourceType.isFloat() ? new BigDecimal(getDouble(values, row)) : shortest;
   }
 
   private BigDecimal getDecimal(ColumnVector values, int row) throws SQLException {
     try {
       return switch (sourceType.kind()) {
         case DECIMAL -> values.getDecimal(row);
+        case STRING -> new BigDecimal(values.getString(row));
         // Other values keep the form of the keys that are already stored.
         case FLOAT32 ->
             column.isSummed()
@@ -308,6 +309,10 @@ public final class FieldEncoder {
     boolean isFloat = sourceType.kind() == Kind.FLOAT32 || sourceType.kind() == Kind.FLOAT64;
     if (isFloat && column.keepsNonFinite() && !Double.isFinite(getDouble(values, row))) {
       output.putNonFiniteNumeric(getDouble(values, row));
+      return;
+    }
+    if (sourceType.isVariableWidth() && !ShortestDecimals.isFiniteText(values, row)) {
+      output.putNonFiniteNumeric(Double.parseDouble(values.getString(row)));
       return;
     }
     encodeDecimal(getDecimal(values, row), output);

@@ -153,8 +153,14 @@ public record PostgresType(
     };
   }
 
-  /** Returns whether the server must parse the values of {@code source}, which are text. */
-  public boolean needsTextInput(ColumnType source) {
+  /**
+   * Returns whether the server must parse the values of {@code column}. The worker parses a sum.
+   */
+  public boolean needsTextInput(ColumnMapping column) {
+    return !column.isSummed() && needsTextInput(column.source().type());
+  }
+
+  private boolean needsTextInput(ColumnType source) {
     if (sqlName.equals("text")) {
       return false;
     }

@@ -25,10 +25,7 @@ public interface RowLoader {
       boolean hasControlColumns)
       throws SQLException, SinkException {
     return columns.stream()
-            .anyMatch(
-                column ->
-                    Objects.requireNonNull(types.get(column))
-                        .needsTextInput(column.source().type()))
+            .anyMatch(column -> Objects.requireNonNull(types.get(column)).needsTextInput(column))
         ? new TextInputLoader(connection, channel, table, columns, types, hasControlColumns)
         : new CopyWriter(channel, table, columns, types, hasControlColumns);
   }

@@ -39,8 +39,7 @@ final class TextInputLoader implements RowLoader {
     this.connection = connection;
     Map<ColumnMapping, PostgresType> stagedTypes = new HashMap<>(types);
     stagedTypes.replaceAll(
-        (column, type) ->
-            type.needsTextInput(column.source().type()) ? type.withTextStorage() : type);
+        (column, type) -> type.needsTextInput(column) ? type.withTextStorage() : type);
     textTable =
         new StagingTable(
             connection,
@@ -53,7 +52,7 @@ final class TextInputLoader implements RowLoader {
     for (ColumnMapping column : columns) {
       PostgresType type = requireNonNull(types.get(column));
       String value = column.getSqlName();
-      if (type.needsTextInput(column.source().type())) {
+      if (type.needsTextInput(column)) {
         value += "::" + type.unmodifiedName();
         checks.add(new TextInputCheck(connection, textTable.getName(), column, type));
       }

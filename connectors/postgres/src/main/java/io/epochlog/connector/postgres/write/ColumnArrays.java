@@ -37,7 +37,7 @@ final class ColumnArrays {
     return target.connection().unwrap(BaseConnection.class).getPreferQueryMode()
             != PreferQueryMode.SIMPLE
         && target.columns().stream()
-            .noneMatch(column -> target.getType(column).needsTextInput(column.source().type()));
+            .noneMatch(column -> target.getType(column).needsTextInput(column));
   }
 
   /** Returns a select list of the bound rows. In FROM, unnest would first store all of them. */

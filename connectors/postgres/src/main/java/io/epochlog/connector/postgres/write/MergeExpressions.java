@@ -78,17 +78,36 @@ public record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boole
       case MAX -> buildExtremum(column, "max", "DESC");
       case LAST -> {
         boolean isMetadata = column.bufferIndex() >= options.schema().getColumnCount();
-        PostgresType type = target.getType(column);
-        // array_agg would join arrays into one of a further dimension.
-        boolean isArray = type.isArray() || type.receiveFunction().matches("(int2|oid)vectorrecv");
-        String value =
-            buildFirstValue(
-                isArray ? name + "::text" : name,
-                ROW_INDEX + " DESC",
-                hasRetractions && !isMetadata ? " AND NOT " + IS_RETRACTION : "");
-        yield isArray ? value + "::" + type.sqlName() : value;
+        yield buildLastValue(
+            column, ROW_INDEX, hasRetractions && !isMetadata ? " AND NOT " + IS_RETRACTION : "");
       }
+      case ORDERED -> buildLastValue(column, buildOrder(column, ""), "");
+      case DERIVED -> "NULL::" + target.getType(column).sqlName();
     };
+  }
+
+  private String buildLastValue(ColumnMapping column, String order, String extraFilter) {
+    PostgresType type = target.getType(column);
+    // array_agg would join arrays into one of a further dimension.
+    boolean isArray = type.isArray() || type.receiveFunction().matches("(int2|oid)vectorrecv");
+    String value =
+        buildFirstValue(
+            column.getSqlName() + (isArray ? "::text" : ""), order + " DESC", extraFilter);
+    return isArray ? value + "::" + type.sqlName() : value;
+  }
+
+  /** Returns the comparable order of the ordered value {@code column} in the row {@code prefix}. */
+  private String buildOrder(ColumnMapping column, String prefix) {
+    ColumnMapping order = target.columns().get(options.getOrderIndex(column.bufferIndex()));
+    String text = prefix + order.getSqlName();
+    return storesUtf8 ? text + getCollateClause(order) : buildUtf8Bytes(text);
+  }
+
+  /** {@code buildState} returns the new value of a column. */
+  private String buildStatistic(ColumnMapping column, Function<ColumnMapping, String> buildState) {
+    return StatisticSql.buildValue(
+        options.findStatistic(column.bufferIndex()).orElseThrow(),
+        index -> buildState.apply(target.columns().get(index)));
   }
 
   private String buildExtremum(ColumnMapping column, String function, String direction) {
@@ -115,6 +134,9 @@ public record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boole
     if (column.insertsEpochZero()) {
       return "0";
     }
+    if (options.getMergeFunction(column.bufferIndex()) == MergeFunction.DERIVED) {
+      return buildStatistic(column, this::buildInitialValue);
+    }
     Function<ColumnMapping, String> buildSum =
         summed -> "coalesce(epochlog_change.%s, 0)".formatted(summed.getSqlName());
     return buildCountedSum(column, buildSum)
@@ -139,6 +161,11 @@ public record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boole
               .orElse("coalesce(%1$s + %2$s, %2$s, %1$s)".formatted(stored, partial));
       case MIN, MAX -> mergeExtremum(column, stored, partial, function == MergeFunction.MIN);
       case LAST -> column.isPreserved() ? stored : "coalesce(%s, %s)".formatted(partial, stored);
+      case ORDERED ->
+          "CASE WHEN coalesce(%1$s > %2$s, %1$s IS NOT NULL) THEN %3$s ELSE %4$s END"
+              .formatted(
+                  buildOrder(column, source + "."), buildOrder(column, "target."), partial, stored);
+      case DERIVED -> buildStatistic(column, state -> buildMergedValue(state, source));
     };
   }
 

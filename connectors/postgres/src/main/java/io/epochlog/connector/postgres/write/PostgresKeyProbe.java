@@ -32,7 +32,7 @@ public final class PostgresKeyProbe implements KeyProbe {
     connection = target.connection();
     chunk = target.channel().getChunk();
     for (ColumnMapping column : keyColumns) {
-      if (!target.getType(column).needsTextInput(column.source().type())) {
+      if (!target.getType(column).needsTextInput(column)) {
         encoders.add(new ColumnEncoder(column, target.getType(column)));
       }
     }

@@ -83,6 +83,9 @@ public interface SqlSession {
   /** Returns the SQL type of a sum of integers that may exceed 64 bits. */
   String getWideSumTypeName();
 
+  /** Returns the SQL type of a mean or a variance of integers or decimals. */
+  String getQuotientTypeName();
+
   /**
    * Returns the keywords of a table constraint on group columns that can be null.
    *

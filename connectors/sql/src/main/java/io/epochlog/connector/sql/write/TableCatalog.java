@@ -187,11 +187,15 @@ public final class TableCatalog {
         options.isGrouped()
             && type.equals(ColumnType.INT64)
             && options.getMergeFunction(index) == MergeFunction.SUM;
+    String typeName =
+        isWideSum
+            ? session.getWideSumTypeName()
+            : session.getTypeName(type, options.isSummed(index));
+    boolean isExactStatistic =
+        options.findStatistic(index).filter(statistic -> !statistic.isFloat()).isPresent();
     return TableName.quoteIdentifier(matcher.getTargetName(index))
         + " "
-        + (isWideSum
-            ? session.getWideSumTypeName()
-            : session.getTypeName(type, options.isSummed(index)));
+        + (isExactStatistic ? session.getQuotientTypeName() : typeName);
   }
 
   private static SinkException createRejection(String message) {
