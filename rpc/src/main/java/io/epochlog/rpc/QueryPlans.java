@@ -47,6 +47,12 @@ public final class QueryPlans {
     return columns;
   }
 
+  /** Returns the names of the columns of GROUP BY, which exclude the bucket of a window. */
+  public static List<String> listGroupKey(QueryPlan plan) {
+    int bucketColumnCount = plan.getGrouping().getWindowsCount() > 0 ? 1 : 0;
+    return plan.getKeyList().subList(0, plan.getKeyCount() - bucketColumnCount);
+  }
+
   /** Returns the output column that copies the log column at {@code columnIndex}. */
   public static QueryColumn selectColumn(Schema logSchema, int columnIndex) {
     return QueryColumn.newBuilder()

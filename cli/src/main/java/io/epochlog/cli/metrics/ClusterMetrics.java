@@ -228,6 +228,16 @@ final class ClusterMetrics {
         "Rows that have become dead letters, as reported to this leader.",
         labels,
         sink.getDeadLetters().getCount());
+    metrics.addCounter(
+        "sink_expired_rows",
+        "Rows that were too old for the sink's windows or expiry, or had no time.",
+        labels,
+        sink.getExpiredRows().getCount());
+    metrics.addCounter(
+        "sink_future_rows",
+        "Rows whose time was far in the future, in a sink with windows or expiry.",
+        labels,
+        sink.getFutureRows().getCount());
     metrics.addGauge(
         "sink_host_unreachable",
         "1 if the log keeps the sink's committed rows, because a host of its store does not answer.",

@@ -166,6 +166,8 @@ public final class StatusJson {
     writeStrings("waiting_for", sink.getWaitingForList());
     writeOptionalString("last_error", sink.getLastError());
     writeDeadLetters(sink.getDeadLetters());
+    json.writeNumberProperty("expired_row_count", sink.getExpiredRows().getCount());
+    json.writeNumberProperty("future_row_count", sink.getFutureRows().getCount());
   }
 
   private void writeDeadLetters(DeadLetterCount letters) {

@@ -234,9 +234,12 @@ public final class StatusText {
     if (job.getRejectedReports() > 0) {
       facts.addRow("rejected reports", formatCount(job.getRejectedReports()));
     }
-    addDeadLetters(facts, "", job.getDeadLetters());
-    job.getSinksList()
-        .forEach(sink -> addDeadLetters(facts, sink.getName() + " ", sink.getDeadLetters()));
+    addRowCount(facts, "dead letters", job.getDeadLetters());
+    for (SinkStatus sink : job.getSinksList()) {
+      addRowCount(facts, sink.getName() + " dead letters", sink.getDeadLetters());
+      addRowCount(facts, sink.getName() + " expired rows", sink.getExpiredRows());
+      addRowCount(facts, sink.getName() + " future rows", sink.getFutureRows());
+    }
     SplitText.addSplits(facts, job.getSplitsList());
     addProblems(facts, "", job.getWaitingForList(), job.getLastError());
     job.getWarningsList().forEach(warning -> facts.addRow("warning", warning));
@@ -260,10 +263,10 @@ public final class StatusText {
             createSinkTable(job.getSinksList()).formatRows(INDENT));
   }
 
-  private static void addDeadLetters(TextTable facts, String labelPrefix, DeadLetterCount letters) {
+  private static void addRowCount(TextTable facts, String label, DeadLetterCount letters) {
     if (letters.getCount() > 0) {
       facts.addRow(
-          labelPrefix + "dead letters",
+          label,
           "%s, the last one %s ago"
               .formatted(
                   formatCount(letters.getCount()),

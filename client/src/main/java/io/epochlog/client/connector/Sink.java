@@ -9,7 +9,7 @@ import java.util.Set;
  * <p>A sink implements {@link #getMaxConnections} and {@link #createConnection}. Each supertype is
  * an optional capability, which a sink gains by overriding its methods.
  */
-public interface Sink extends TargetChecks, TargetInspection, SinkLifecycle {
+public interface Sink extends TargetChecks, TargetInspection, SinkLifecycle, GroupReading {
   /** Returns the number of independent stores, each of which owns an equal range of vnodes. */
   default int getShardCount() {
     return 1;

@@ -46,6 +46,9 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
   /** Called before {@link #claimVnodes}, for a sink that stores rejected rows as dead letters. */
   default void setDeadLetterListener(DeadLetterListener listener) {}
 
+  /** Called before {@link #claimVnodes}, for a sink with windows or expiry. */
+  default void setExpiryContext(ExpiryContext context) {}
+
   /**
    * Opens the connection and stores the claim's generation for each of its vnodes, with a write
    * that is ordered after every commit still in flight.

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.leader;
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.RpcException;
@@ -104,6 +105,12 @@ record QueryCheck(ClusterState state) {
       return;
     }
 
+    if (sink.getConnector().getQuery().getGrouping().getWindowsCount() > 0
+        && !state.getFeatureLevel().isAtLeast(FeatureLevel.V0_6)) {
+      throw new RpcException(
+          ErrorCode.FAILED_PRECONDITION,
+          "the windows of sink %s need feature level 0.6".formatted(sink.getName()));
+    }
     try {
       QueryPlans.getOutputSchema(job, sink.getConnector());
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

@@ -22,7 +22,6 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
-import io.epochlog.coordinator.term.DeadLetterTotal;
 import io.epochlog.coordinator.term.DemandShares;
 import io.epochlog.coordinator.term.RateShares;
 import io.epochlog.coordinator.term.Term;
@@ -79,7 +78,7 @@ public final class ReaderController {
   private final RewindFlagWithdrawal flagWithdrawal;
   private final RetentionController retention;
   private final SinkTaskScheduler scheduler;
-  private final DeadLetterTotal deadLetters;
+  private final DroppedRows droppedRows;
   private final ReadBudgetScheduler readBudget;
   private final ClaimAdmission admission;
   private final LogLocator locator;
@@ -112,7 +111,7 @@ public final class ReaderController {
     this.term = term;
     this.log = log;
     this.sink = sink;
-    deadLetters = new DeadLetterTotal(term.getLoop());
+    droppedRows = new DroppedRows(term.getLoop());
     this.workers = workers;
     this.backgroundCommands = backgroundCommands;
     retention = new RetentionController(term, log, sink, backgroundCommands);
@@ -326,7 +325,7 @@ public final class ReaderController {
   /** Adds the state of the sink tasks to {@code status}. */
   public void describeSinkTasks(SinkStatus.Builder status) {
     followGeneration();
-    deadLetters.findTotal().ifPresent(status::setDeadLetters);
+    droppedRows.describeCounts(status);
     if (sink.getSpec().getConsumer()) {
       status
           .setState(sink.isPaused() ? "paused" : "running")
@@ -411,7 +410,7 @@ public final class ReaderController {
     }
     scheduler.recordReport(sinkTask.getSinkTask().shardIndex(), report);
     sinkTask.recordReport(report, truncations);
-    deadLetters.recordReport(report.getDeadLetters());
+    droppedRows.recordReport(report);
     if (!sink.getSpec().getCoordinated()) {
       retention.recordReport(sinkTask.getRange(), report);
     }
@@ -434,7 +433,7 @@ public final class ReaderController {
   private ReportSinkTaskResponse.Builder createSinkTaskResponse(SinkTaskSession sinkTask) {
     boolean isPaused = sink.isPaused() || isBetweenConfirmations(sinkTask);
     sinkTask.recordDirective(isPaused);
-    ReportSinkTaskResponse.Builder response = ReportSinkTaskResponse.newBuilder();
+    ReportSinkTaskResponse.Builder response = droppedRows.createResponse(log);
     if (scheduler.getConnectionShare() < 1) {
       response.setConnectionShare(scheduler.getConnectionShare());
     }

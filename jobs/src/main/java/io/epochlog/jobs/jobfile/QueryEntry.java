@@ -7,9 +7,12 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Sink;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.text.Suggestions;
+import io.epochlog.jobs.common.ErrorMessages;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.jobs.query.QueryPlanner;
+import io.epochlog.jobs.query.WindowPlanner;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
@@ -24,6 +27,7 @@ import java.util.Set;
 record QueryEntry(YamlValue entry) {
   private static final String RETRACTIONS_KEY = "retractions";
   private static final String FILTERED_ROWS_KEY = "filtered_rows";
+  private static final String WINDOWS_KEY = "windows";
 
   /** What becomes of a row that fails WHERE. */
   private enum FilteredRows {
@@ -34,13 +38,16 @@ record QueryEntry(YamlValue entry) {
   /** Returns the keys that are no options of the connector. */
   List<String> listKeys() {
     return entry.findField(QUERY_KEY).isPresent()
-        ? List.of(QUERY_KEY, RETRACTIONS_KEY, FILTERED_ROWS_KEY)
-        : List.of(QUERY_KEY);
+        ? List.of(QUERY_KEY, RETRACTIONS_KEY, FILTERED_ROWS_KEY, WINDOWS_KEY)
+        : List.of(QUERY_KEY, WINDOWS_KEY);
   }
 
   /** Returns {@code options} with the plan of the entry's query, if it has one. */
   ConnectorOptions addPlan(ConnectorOptions options, ConnectorRegistry connectors, JobSpec job) {
     Optional<YamlValue> query = entry.findField(QUERY_KEY);
+    if (query.isEmpty() && entry.findField(WINDOWS_KEY).isPresent()) {
+      throw entry.createFieldError(WINDOWS_KEY, "requires a query with GROUP BY");
+    }
     if (query.isEmpty()) {
       return options;
     }
@@ -62,7 +69,7 @@ record QueryEntry(YamlValue entry) {
     }
     policy.ifPresent(choice -> plan.getGroupingBuilder().setRetractionPolicy(choice));
     checkMode(plan.build(), job);
-    return options.withQuery(plan.build());
+    return options.withQuery(addWindows(plan.build(), job, options.getFeatureLevel()));
   }
 
   /**
@@ -79,6 +86,10 @@ record QueryEntry(YamlValue entry) {
           "GROUP BY is not supported by sink type %s, which cannot merge aggregates; use postgres, sqlite or valkey"
               .formatted(options.getType()));
     }
+    if (spec.getQuery().getGrouping().getWindowsCount() > 0 && !sink.supportsWindows()) {
+      throw entry.createFieldError(
+          WINDOWS_KEY, "sink type %s does not support windows".formatted(options.getType()));
+    }
     if (spec.getQuery().getGrouping().getSpansVnodes() && sink.getShardCount() > 1) {
       throw entry.createFieldError(
           QUERY_KEY,
@@ -87,6 +98,28 @@ record QueryEntry(YamlValue entry) {
     }
     spec.getQueryBuilder().setDeletesFilteredKeys(deletesFilteredKeys(spec.getQuery(), sink));
     return spec.build();
+  }
+
+  private QueryPlan addWindows(QueryPlan plan, JobSpec job, FeatureLevel level) {
+    YamlValue windows = entry.findField(WINDOWS_KEY).orElse(null);
+    if (windows == null) {
+      return plan;
+    }
+    if (!level.isAtLeast(FeatureLevel.V0_6)) {
+      throw windows.createError("needs feature level 0.6; run 'epochlog cluster finalize-upgrade'");
+    }
+    windows.rejectUnknownKeys("time_column", "sizes");
+    List<String> sizes =
+        windows.getField("sizes").getElements().stream().map(YamlValue::getText).toList();
+    try {
+      return WindowPlanner.addWindows(
+          plan,
+          Schemas.fromMessage(job.getSchema()),
+          windows.getField("time_column").getText(),
+          WindowPlanner.planSizes(sizes));
+    } catch (IllegalArgumentException e) {
+      throw windows.createError(ErrorMessages.describeFailure(e));
+    }
   }
 
   private void checkMode(QueryPlan plan, JobSpec job) {

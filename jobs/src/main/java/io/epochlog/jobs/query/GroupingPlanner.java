@@ -108,12 +108,17 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
         || !(sum.hasFilter() || values.isNullable(sum.getValue()))) {
       return;
     }
-    int rowCountIndex = findOrAddCount(QueryColumn.newBuilder(), ROW_COUNT_NAME);
+    int rowCountIndex = findOrAddRowCount();
     int valueCountIndex = findOrAddCount(sum.toBuilder(), VALUE_COUNT_PREFIX + sum.getName());
     plan.getColumnsBuilder(columnIndex)
         .getSumCountsBuilder()
         .setRowCountIndex(rowCountIndex)
         .setValueCountIndex(valueCountIndex);
+  }
+
+  /** Returns the index of a column with {@code count(*)}. */
+  int findOrAddRowCount() {
+    return findOrAddCount(QueryColumn.newBuilder(), ROW_COUNT_NAME);
   }
 
   private int findOrAddCount(QueryColumn.Builder count, String name) {

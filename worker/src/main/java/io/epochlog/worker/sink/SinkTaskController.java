@@ -204,6 +204,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setProgress(committer.measureProgress());
     rateLimiter.measureDemand().ifPresent(report::setDemandedRowsPerSecond);
     sink.getDeadLetters().findCount().ifPresent(report::setDeadLetters);
+    sink.getExpiry().completeReport(report);
     sink.getUsage().completeReport(report);
     if (state instanceof AwaitingVerdict awaiting) {
       report.setClaim(awaiting.claim());
@@ -240,6 +241,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     }
     isPauseRequested = response.getPaused() && !response.getIdle();
     retentionTimeMillis = response.getRetentionTimeMs();
+    sink.getExpiry().recordTime(response.getLogTime(), committedPoints);
     acknowledgedEpochSum = response.getTruncatedEpochSum();
     sink.getUsage()
         .setConnectionShare(response.hasConnectionShare() ? response.getConnectionShare() : 1);

@@ -55,6 +55,7 @@ final class TaskSink {
   private final SinkTimeouts timeouts;
   private final ConnectionUsage usage;
   private final DeadLetterCounter deadLetters;
+  private final TaskExpiry expiry;
   private volatile @Nullable Sink sink;
   private volatile Optional<CombiningRule> combiningRule = Optional.empty();
   private volatile boolean hasLockConflicts;
@@ -82,6 +83,7 @@ final class TaskSink {
         new SinkTimeouts(sinkTask.getOptions(), sinkTask.assignment().getSink().getShardCount());
     usage = new ConnectionUsage(sinkTask.getLoop().getNanoTime());
     deadLetters = new DeadLetterCounter(sinkTask.getLoop()::getNanoTime);
+    expiry = new TaskExpiry(sinkTask.getLoop()::getNanoTime);
     recordedStore = sinkTask.assignment().getStore();
   }
 
@@ -92,6 +94,10 @@ final class TaskSink {
   /** Thread-safe. */
   DeadLetterCounter getDeadLetters() {
     return deadLetters;
+  }
+
+  TaskExpiry getExpiry() {
+    return expiry;
   }
 
   ConnectionUsage getUsage() {
@@ -252,6 +258,7 @@ final class TaskSink {
 
   /** Claims the sink task's vnodes through an unopened connection. Called on the executor. */
   StoreState claimVnodes(SinkConnection connection) throws SinkException {
+    connection.setExpiryContext(expiry);
     StoreIdentityMessage store = recordedStore;
     connection.setRecordedStore(
         new StoreIdentity(
