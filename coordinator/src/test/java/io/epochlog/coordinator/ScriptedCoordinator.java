@@ -87,6 +87,7 @@ final class ScriptedCoordinator {
   private final Map<String, BlobHeartbeatResponse> blobReplies = new TreeMap<>();
   private final Map<String, PollAssignmentsResponse> assignments = new TreeMap<>();
   private final Map<String, NodeVersion> workerVersions = new TreeMap<>();
+  private final Set<String> restartedWorkers = new TreeSet<>();
   private long pollNumber = 1;
   private int entriesToRefuseCount;
   private boolean delivering;
@@ -298,6 +299,12 @@ final class ScriptedCoordinator {
     liveBlobNodes.remove(nodeId);
   }
 
+  /** Starts a second incarnation of the worker {@code nodeId}. */
+  void restartWorker(String nodeId) {
+    restartedWorkers.add(nodeId);
+    liveWorkers.add(nodeId);
+  }
+
   /** Stops the heartbeats of {@code nodeIds} while {@code action} runs. */
   void runWithoutHeartbeats(List<String> nodeIds, Runnable action) {
     Set<String> workerIds = Set.copyOf(liveWorkers);
@@ -465,12 +472,15 @@ final class ScriptedCoordinator {
   private void sendHeartbeats() {
     loop.schedule(Duration.ofMillis(100), this::sendHeartbeats);
     for (String nodeId : liveWorkers) {
+      boolean isRestarted = restartedWorkers.contains(nodeId);
       sendRequest(
               Request.newBuilder()
                   .setPollAssignments(
                       PollAssignmentsRequest.newBuilder()
                           .setNodeVersion(workerVersions.getOrDefault(nodeId, NodeVersions.CURRENT))
-                          .setWorker(getWorker(nodeId))))
+                          .setNewProcess(isRestarted)
+                          .setWorker(
+                              getWorker(nodeId).toBuilder().setIncarnation(isRestarted ? 2 : 1))))
           .thenAccept(response -> assignments.put(nodeId, response.getPollAssignments()));
       getAssignments(nodeId)
           .getReadersList()

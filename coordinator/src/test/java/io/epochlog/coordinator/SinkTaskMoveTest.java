@@ -114,6 +114,38 @@ class SinkTaskMoveTest {
         .anyMatch(sinkTask -> pollTask("worker-0", sinkTask, 0).getCallTimeoutMs() == 60_000);
   }
 
+  @Test
+  void waitsForTheOtherWorkersAfterARestartOfAll() {
+    restartOnlyFirstWorker();
+    assertThat(listSinkTasks("worker-0")).isEmpty();
+    assertThat(coordinator.getAssignments("worker-0").getWritersList()).isEmpty();
+
+    coordinator.restartWorker("worker-1");
+    coordinator.runFor(Duration.ofMillis(400));
+
+    for (String nodeId : List.of("worker-0", "worker-1")) {
+      assertThat(listSinkTasks(nodeId)).hasSize(2);
+      assertThat(coordinator.getAssignments(nodeId).getWritersList()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void goesOnWithoutAWorkerThatDoesNotReturnWithTheOthers() {
+    restartOnlyFirstWorker();
+
+    coordinator.runFor(Duration.ofSeconds(1));
+
+    assertThat(listSinkTasks("worker-0")).hasSize(4);
+  }
+
+  private void restartOnlyFirstWorker() {
+    coordinator.commitBlob(100);
+    coordinator.stopNode("worker-0");
+    failSecondWorker();
+    coordinator.restartWorker("worker-0");
+    coordinator.runFor(Duration.ofSeconds(1));
+  }
+
   private void failSecondWorker() {
     coordinator.stopNode("worker-1");
     coordinator.runFor(Duration.ofSeconds(2));

@@ -172,11 +172,15 @@ final class SinkTaskScheduler {
       double commitShare) {
     boolean workersChanged = !available.equals(workers);
     if (workersChanged) {
-      // A new leader leaves the sink tasks alone, unless a worker has none.
+      // A new leader leaves the sink tasks alone, unless a worker has none. So does a departure.
       needsSpread |=
-          sessions.stream().map(session -> session.getSinkTask().worker()).distinct().count()
-                  < available.size()
-              || term.hasElapsed(0, term.getOptions().workerTimeout());
+          !Set.copyOf(workers).containsAll(available)
+              && (sessions.stream()
+                          .map(session -> session.getSinkTask().worker())
+                          .distinct()
+                          .count()
+                      < available.size()
+                  || term.hasElapsed(0, term.getOptions().workerTimeout()));
       workers = available;
       workersChangedActiveNanos = term.getActiveNanos();
     }
@@ -340,7 +344,15 @@ final class SinkTaskScheduler {
       return sinkTasks;
     }
     needsSpread = movable.size() < sinkTasks.size();
-    return planner.spreadSinkTasks(sinkTasks, movable::contains, loads);
+    // The backlogs of the others shrink meanwhile, so they would move the same sink tasks
+    // repeatedly.
+    return planner.spreadSinkTasks(
+        sinkTasks,
+        movable::contains,
+        needsSpread
+            ? new VnodeLoads(
+                moveCounts.length, this::estimateShare, this::estimateShare, writers, readShare)
+            : loads);
   }
 
   /** A trial plan reads every vnode, so it is computed only if it could be applied now. */

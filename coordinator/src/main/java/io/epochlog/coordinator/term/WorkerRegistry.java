@@ -64,6 +64,7 @@ public final class WorkerRegistry {
   private final CommandQueue commands;
   private final NodeHealth health;
   private final RebalanceLimiter rebalances;
+  private final RestartWave restarts;
   private final Set<String> registeringNodeIds = new HashSet<>();
   private final SortedMap<String, Session> sessions = new TreeMap<>();
   private final SinkTaskMemoryShares sinkTaskMemoryShares = new SinkTaskMemoryShares();
@@ -74,12 +75,14 @@ public final class WorkerRegistry {
   private long healthVersion;
   private long lastArrivalActiveNanos;
   private boolean sessionsChanged;
+  private boolean areMostWorkersRestarting;
 
   /** Creates a registry that has heard from no worker. */
   public WorkerRegistry(Term term, CommandQueue commands) {
     this.term = term;
     this.commands = commands;
     health = term.getHealth();
+    restarts = new RestartWave(term);
     rebalances = new RebalanceLimiter(term::getActiveNanos, term.getOptions().phaseTimeout());
   }
 
@@ -133,9 +136,10 @@ public final class WorkerRegistry {
     if (isUp(nodeId)) {
       health.recordFailedWorker(nodeId, "its process has crashed");
     }
+    restarts.recordNewProcess(nodeId);
     long otherCount =
         sessions.keySet().stream()
-            .filter(id -> !id.equals(nodeId) && isUp(id) && !health.isExcluded(id))
+            .filter(id -> isEstablished(id) && !health.isExcluded(id))
             .count();
     boolean isRestart = term.getState().getWorkers().containsKey(nodeId);
     boolean isSpare =
@@ -145,6 +149,17 @@ public final class WorkerRegistry {
         isSpare
             && term.getState().getLogs().stream()
                 .anyMatch(log -> !log.hasInputEnded() && log.getSaved().getTotalRows() > 0));
+  }
+
+  /** Returns whether {@code nodeId} responds, and precedes the latest wave of new processes. */
+  private boolean isEstablished(String nodeId) {
+    return isResponding(nodeId) && !restarts.containsNode(nodeId);
+  }
+
+  /** Workers that fall silent together stay up for a while, in case the leader is cut off. */
+  private boolean isResponding(String nodeId) {
+    return isUp(nodeId)
+        && health.getSilence(nodeId).compareTo(term.getOptions().workerTimeout()) <= 0;
   }
 
   private void registerWorker(PollAssignmentsRequest poll) {
@@ -168,6 +183,10 @@ public final class WorkerRegistry {
     if (!health.isLeaderCutOff()) {
       sessions.forEach(this::checkHeartbeat);
     }
+    areMostWorkersRestarting =
+        restarts.isOpen()
+            && !sessions.keySet().stream().allMatch(this::isResponding)
+            && 2 * sessions.keySet().stream().filter(this::isEstablished).count() < sessions.size();
     List<String> draining = term.getState().getDrainingNodeIds();
     if (!sessionsChanged
         && healthVersion == health.getVersion()
@@ -292,8 +311,15 @@ public final class WorkerRegistry {
         && sessions.size() + 1 == term.getState().getWorkers().size();
   }
 
-  /** Returns whether a worker of {@code plan} may be alive without having found this leader yet. */
+  /**
+   * Returns whether a worker of {@code plan} may be alive without having found this leader yet, or
+   * most workers are about to return from a restart.
+   */
   public boolean isWaitingForWorkers(Plan plan) {
+    if (areMostWorkersRestarting
+        && !plan.getGroupsList().stream().allMatch(group -> isUp(group.getWorker()))) {
+      return true;
+    }
     if (term.hasElapsed(0, NodeHealth.MASS_LOSS_TIMEOUT)) {
       return false;
     }
