@@ -211,8 +211,8 @@ final class CombiningCommitter implements Committer {
   }
 
   /**
-   * Only a sink task that is reading older rows has a speed, since a move cannot help it to write
-   * sooner.
+   * Only a sink task that is reading its whole backlog has a speed, since a move cannot help it to
+   * write sooner.
    */
   @Override
   public SinkTaskProgress measureProgress() {
@@ -223,7 +223,7 @@ final class CombiningCommitter implements Committer {
     boolean isReading = state instanceof Active && combiner.isCatchingUp();
     boolean isCurrent = tableAge.compareTo(MAX_CURRENT_TABLE_AGE.plus(commitInterval)) < 0;
     SinkTaskProgress.Builder progress = meter.measureProgress(0);
-    return (isReading ? progress : progress.clearRowsPerSecond())
+    return (isReading && !combiner.hasAdoptedRuns() ? progress : progress.clearRowsPerSecond())
         .setCaughtUp(
             state instanceof Active
                 && !(state instanceof DeliveringGap)
@@ -282,7 +282,8 @@ final class CombiningCommitter implements Committer {
 
   private void updatePosition(Combiner current) {
     current.updatePosition(
-        policy.getWindowChangeCount(), policy.getMaxTableChangeCount(state instanceof Active));
+        policy.getWindowChangeCount(),
+        policy.getMaxTableChangeCount(state instanceof Active && !current.hasAdoptedRuns()));
   }
 
   private void startDelivery(Combiner current, Idle idle) {

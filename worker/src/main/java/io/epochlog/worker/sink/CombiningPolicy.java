@@ -106,11 +106,11 @@ final class CombiningPolicy {
 
   /**
    * A new sink task starts with small tables, so that it commits some before a crash or a move ends
-   * it.
+   * it. That is pointless without a connection, and after a predecessor's runs.
    */
-  long getMaxTableChangeCount(boolean isConnected) {
+  long getMaxTableChangeCount(boolean startsSmall) {
     long provenCount = Math.max(committedChangeCount, options.firstTransactionRows());
-    return isConnected
+    return startsSmall
         ? Math.min(TABLE_GROWTH_FACTOR * provenCount, Combiner.MAX_TABLE_CHANGE_COUNT)
         : Combiner.MAX_TABLE_CHANGE_COUNT;
   }

@@ -348,6 +348,11 @@ public final class Combiner {
     return (log.isHistorical(epoch) || epoch <= runs.getAdoptionEpoch()) && hasUnreadRows();
   }
 
+  /** Returns whether it continues after a predecessor's runs, and so has few rows to read. */
+  public boolean hasAdoptedRuns() {
+    return runs.getAdoptionEpoch() > 0;
+  }
+
   /** Returns whether some changes are not in memory. */
   public boolean hasSections() {
     return hasSections;
@@ -467,7 +472,7 @@ public final class Combiner {
       runs.startRound(/* evictsTables= */ true);
     } else if ((!connected || isCatchingUp())
         && runPolicy.needsSnapshot(
-            limitBytes, Math.min(runs.getRoundAgeNanos(), getTableAge().toNanos()))) {
+            limitBytes, Math.min(runs.getRoundAgeNanos(), getTableAge().toNanos()), connected)) {
       runs.startRound(/* evictsTables= */ false);
     }
   }

@@ -17,7 +17,10 @@ final class RunPolicy {
   private static final double MIN_EVICTED_FRACTION = 0.25;
 
   /** A snapshot costs about as much for a change as combining does for a row. */
-  private static final int UNSAVED_ROWS_PER_CHANGE = 2;
+  private static final double UNSAVED_ROWS_PER_CHANGE = 2;
+
+  /** In an outage nothing waits for the worker, whereas the sink would wait for a successor. */
+  private static final double UNSAVED_ROWS_PER_CHANGE_IN_OUTAGE = 0.5;
 
   /** With 128 MiB, 32,768 rows. Fewer are read again faster than a run. */
   private static final int LIMIT_BYTES_PER_UNSAVED_ROW = 4096;
@@ -60,14 +63,16 @@ final class RunPolicy {
   }
 
   /** {@code ageNanos} is the time for which rows may have been in no run. */
-  boolean needsSnapshot(long limitBytes, long ageNanos) {
+  boolean needsSnapshot(long limitBytes, long ageNanos, boolean isConnected) {
+    double rowsPerChange =
+        isConnected ? UNSAVED_ROWS_PER_CHANGE : UNSAVED_ROWS_PER_CHANGE_IN_OUTAGE;
     return ageNanos >= snapshotIntervalNanos
         && backlog
                 .summarizeValues(vnode -> vnode.canWriteRun() ? vnode.countUnsavedRows() : 0)
                 .getSum()
             > Math.max(
                 limitBytes / LIMIT_BYTES_PER_UNSAVED_ROW,
-                UNSAVED_ROWS_PER_CHANGE * summarizeChangeCounts().getSum());
+                (long) (rowsPerChange * (double) summarizeChangeCounts().getSum()));
   }
 
   private LongSummaryStatistics summarizeChangeCounts() {
