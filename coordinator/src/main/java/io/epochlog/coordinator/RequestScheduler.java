@@ -1,7 +1,9 @@
 package io.epochlog.coordinator;
 
+import io.epochlog.coordinator.term.StageTimes;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Stage;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -81,7 +83,16 @@ final class RequestScheduler {
       }
       CompletableFuture<Void> release = new CompletableFuture<>();
       releases.add(release);
-      return Optional.of(release);
+      long startNanos = term.getLoop().getNanoTime();
+      return Optional.of(
+          release.thenRun(
+              () ->
+                  term.getStageTimes()
+                      .recordDuration(
+                          StageTimes.Owner.LEADER,
+                          Stage.STAGE_REQUEST_QUEUE,
+                          "",
+                          term.getLoop().getNanoTime() - startNanos)));
     }
 
     void runBatch() {

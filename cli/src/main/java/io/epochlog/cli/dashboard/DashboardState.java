@@ -39,7 +39,7 @@ final class DashboardState {
         series.addSample(System.currentTimeMillis(), job);
         if (series.isViewed()) {
           series.addDetails(
-              admin.getDetailedJobStatus(job.getName()),
+              admin.getStatus(job.getName(), /* hasTiming= */ true),
               admin.getHistory(job.getName(), series.getLastEpoch()));
         }
       }

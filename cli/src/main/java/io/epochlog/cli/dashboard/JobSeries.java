@@ -1,14 +1,18 @@
 package io.epochlog.cli.dashboard;
 
+import io.epochlog.cli.status.StatusJson;
 import io.epochlog.rpc.proto.CheckpointRecord;
+import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.SinkStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** One job's samples and checkpoints of the last 15 minutes, and its lag by vnode. Thread-safe. */
 final class JobSeries {
@@ -21,7 +25,7 @@ final class JobSeries {
 
   private final Deque<JobSample> samples = new ArrayDeque<>();
   private final Deque<CheckpointRecord> checkpoints = new ArrayDeque<>();
-  private JobStatus lastStatus = JobStatus.getDefaultInstance();
+  private @Nullable GetStatusResponse lastStatus;
   private long lastEpoch;
   private long lastViewMillis;
 
@@ -51,9 +55,9 @@ final class JobSeries {
     samples.removeIf(sample -> sample.timeMillis() < timeMillis - WINDOW.toMillis());
   }
 
-  /** Adds a status with per-vnode lists, and the checkpoints after {@link #getLastEpoch}. */
-  synchronized void addDetails(JobStatus job, List<CheckpointRecord> newCheckpoints) {
-    lastStatus = job;
+  /** Adds the detailed status of only this job, and the checkpoints after {@link #getLastEpoch}. */
+  synchronized void addDetails(GetStatusResponse status, List<CheckpointRecord> newCheckpoints) {
+    lastStatus = status;
     for (CheckpointRecord checkpoint : newCheckpoints) {
       // The last checkpoints may still wait for a late writer.
       if (checkpoint.hasCompletedAtMs()) {
@@ -93,11 +97,19 @@ final class JobSeries {
                       .put("rows_per_second", sink.rowsPerSecond()));
     }
     ArrayNode lagNodes = state.putArray("vnode_lags");
-    for (SinkStatus sink : lastStatus.getSinksList()) {
+    if (lastStatus == null) {
+      return;
+    }
+    state.putRawValue(
+        "timing",
+        new RawValue(
+            StatusJson.formatStatus(
+                lastStatus.toBuilder().clearNodes().clearEvents().build(), /* hasTiming= */ true)));
+    JobStatus job = lastStatus.getJobs(0);
+    for (SinkStatus sink : job.getSinksList()) {
       ArrayNode rowCounts = lagNodes.addObject().put("name", sink.getName()).putArray("rows");
-      for (int vnode = 0; vnode < lastStatus.getNextSequencesCount(); vnode++) {
-        rowCounts.add(
-            lastStatus.getNextSequences(vnode) - sink.getTruncation().getNextSequences(vnode));
+      for (int vnode = 0; vnode < job.getNextSequencesCount(); vnode++) {
+        rowCounts.add(job.getNextSequences(vnode) - sink.getTruncation().getNextSequences(vnode));
       }
     }
   }

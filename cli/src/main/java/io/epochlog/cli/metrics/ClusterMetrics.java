@@ -60,6 +60,7 @@ final class ClusterMetrics {
         labels,
         (double) status.getDiskCapacityBytes());
     addMetadata(status);
+    TimingMetrics.addStages(metrics, "leader", labels, status.getStagesList());
     metrics.addFlag(
         "repair_blocked",
         "1 while full disks or failed copies prevent a new replica.",
@@ -167,6 +168,7 @@ final class ClusterMetrics {
           job.getLastCheckpoint().getDueAtMs() / 1e3);
     }
     addDiskUsage(labels, job);
+    TimingMetrics.addStages(metrics, "job", labels, job.getStagesList());
     SplitMetrics.addSplits(metrics, labels, job.getSplitsList());
     job.getSinksList().forEach(sink -> addSink(labels.add("sink", sink.getName()), sink));
   }
@@ -218,6 +220,8 @@ final class ClusterMetrics {
 
   private void addSink(Labels labels, SinkStatus sink) {
     addState("sink_state", labels, SINK_STATES, sink.getState());
+    TimingMetrics.addStages(metrics, "sink", labels, sink.getStagesList());
+    TimingMetrics.addShards(metrics, labels, sink.getShardsList());
     metrics.addCounter(
         "sink_committed_rows",
         "Rows that the sink has committed. Those that a rewind delivers again count once.",

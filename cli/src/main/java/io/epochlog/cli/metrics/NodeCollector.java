@@ -63,7 +63,7 @@ final class NodeCollector implements MultiCollector {
     }
     Optional<GetStatusResponse> cluster =
         node.findLeaderResponse(
-                Request.newBuilder().setGetStatus(GetStatusRequest.getDefaultInstance()))
+                Request.newBuilder().setGetStatus(GetStatusRequest.newBuilder().setTiming(true)))
             .map(Response::getGetStatus);
     metrics.addFlag(
         "coordinator_leader",

@@ -1,15 +1,19 @@
 package io.epochlog.cli.status;
 
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.StageTimer;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.DeadLetterCount;
+import io.epochlog.rpc.proto.DurationSummary;
 import io.epochlog.rpc.proto.GetStatusResponse;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.ShardTiming;
 import io.epochlog.rpc.proto.SinkStatus;
 import io.epochlog.rpc.proto.SplitStatus;
+import io.epochlog.rpc.proto.StageTime;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,25 +30,33 @@ public final class StatusJson {
 
   private final JsonGenerator json;
 
-  private StatusJson(JsonGenerator json) {
+  private final boolean hasTiming;
+
+  private StatusJson(JsonGenerator json, boolean hasTiming) {
     this.json = json;
+    this.hasTiming = hasTiming;
   }
 
   /** Returns the status as one JSON object on one line. */
   public static String formatStatus(GetStatusResponse status) {
-    return formatObject(writer -> writer.writeCluster(status));
+    return formatStatus(status, /* hasTiming= */ false);
+  }
+
+  /** Like the other overload. {@code hasTiming} adds the stages and shards. */
+  public static String formatStatus(GetStatusResponse status, boolean hasTiming) {
+    return formatObject(hasTiming, writer -> writer.writeCluster(status));
   }
 
   /** Returns the checkpoint as one JSON object on one line. */
   public static String formatCheckpoint(CheckpointRecord checkpoint) {
-    return formatObject(writer -> writer.writeCheckpoint(checkpoint));
+    return formatObject(/* hasTiming= */ false, writer -> writer.writeCheckpoint(checkpoint));
   }
 
-  private static String formatObject(Consumer<StatusJson> writeProperties) {
+  private static String formatObject(boolean hasTiming, Consumer<StatusJson> writeProperties) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), text)) {
       json.writeStartObject();
-      writeProperties.accept(new StatusJson(json));
+      writeProperties.accept(new StatusJson(json, hasTiming));
       json.writeEndObject();
     }
     return text.toString();
@@ -69,6 +81,7 @@ public final class StatusJson {
         status.hasSecondsToMetadataLimit(),
         status.getSecondsToMetadataLimit());
     json.writeNumberProperty("historical_read_budget", status.getHistoricalReadBudget());
+    writeStages(status.getStagesList());
     writeObjects("nodes", status.getNodesList(), this::writeNode);
     writeObjects("jobs", status.getJobsList(), this::writeJob);
     writeObjects("events", status.getEventsList(), this::writeEvent);
@@ -126,6 +139,7 @@ public final class StatusJson {
     json.writeBooleanProperty("input_rejected", job.getInputRejected());
     writeDeadLetters(job.getDeadLetters());
     writeStrings("warnings", job.getWarningsList());
+    writeStages(job.getStagesList());
     writeObjects("splits", job.getSplitsList(), this::writeSplit);
     writeObjects("sinks", job.getSinksList(), this::writeSink);
   }
@@ -168,6 +182,42 @@ public final class StatusJson {
     writeDeadLetters(sink.getDeadLetters());
     json.writeNumberProperty("expired_row_count", sink.getExpiredRows().getCount());
     json.writeNumberProperty("future_row_count", sink.getFutureRows().getCount());
+    writeStages(sink.getStagesList());
+    if (hasTiming) {
+      writeObjects("shards", sink.getShardsList(), this::writeShard);
+    }
+  }
+
+  private void writeShard(ShardTiming shard) {
+    json.writeNumberProperty("shard", shard.getShardIndex());
+    json.writeNumberProperty("lag_ms", shard.getLagMs());
+    json.writeNumberProperty("backlog_rows", shard.getBacklogRows());
+    writeStrings("workers", shard.getWorkersList());
+    writeStages(shard.getStagesList());
+  }
+
+  private void writeStages(List<StageTime> stages) {
+    if (hasTiming) {
+      writeObjects("stages", stages, this::writeStage);
+    }
+  }
+
+  private void writeStage(StageTime stage) {
+    json.writeStringProperty("name", StageTimer.getStageName(stage.getStage()));
+    writeDurations(stage.getDurations());
+    writeObjects(
+        "slowest_workers",
+        stage.getSlowestWorkersList(),
+        worker -> {
+          json.writeStringProperty("worker", worker.getWorker());
+          writeDurations(worker.getDurations());
+        });
+  }
+
+  private void writeDurations(DurationSummary durations) {
+    json.writeNumberProperty("count", durations.getCount());
+    json.writeNumberProperty("mean_ms", Math.round(StageTimer.computeMeanMicros(durations)) / 1e3);
+    json.writeNumberProperty("max_ms", durations.getMaxMicros() / 1e3);
   }
 
   private void writeDeadLetters(DeadLetterCount letters) {

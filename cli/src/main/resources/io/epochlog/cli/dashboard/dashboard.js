@@ -65,7 +65,33 @@ function renderJob(state, job) {
     ["Last error", "message", (sink) => sink.last_error],
   ];
   renderTable("sinks", columns, job.sinks);
+  renderTiming(state.timing);
   drawPlots(state);
+}
+
+/** `timing` is absent until the first sample after the job was selected. */
+function renderTiming(timing) {
+  const job = timing?.jobs[0];
+  const listStages = (owner, { stages }) => stages.map((stage) => ({ owner, ...stage }));
+  const stageColumns = [
+    ["Of", "", (stage) => stage.owner],
+    ["Stage", "", (stage) => stage.name],
+    ["Mean", "number", (stage) => stage.mean_ms.toFixed(1)],
+    ["Max", "number", (stage) => stage.max_ms.toFixed(1)],
+    ["Slowest workers", "message", (stage) => stage.slowest_workers.map(({ worker, mean_ms }) => `${worker} ${mean_ms.toFixed(1)}`).join(", ")],
+  ];
+  const sinks = job?.sinks ?? [];
+  const stages = job ? [...listStages("checkpoint", job), ...sinks.flatMap((sink) => listStages(sink.name, sink)), ...listStages("leader", timing)] : [];
+  renderTable("stages", stageColumns, stages);
+  const shardColumns = [
+    ["Sink", "", (shard) => shard.sinkName],
+    ["Shard", "number", (shard) => shard.shard],
+    ["Lag", "number", (shard) => formatDuration(shard.lag_ms / 1000)],
+    ["Backlog", "number", (shard) => formatCount(shard.backlog_rows)],
+    ["Workers", "message", (shard) => shard.workers.join(", ")],
+  ];
+  const shards = sinks.flatMap((sink) => sink.shards.map((shard) => ({ sinkName: sink.name, ...shard })));
+  renderTable("shards", shardColumns, shards.toSorted((first, second) => second.lag_ms - first.lag_ms));
 }
 
 function describeLoad(node) {

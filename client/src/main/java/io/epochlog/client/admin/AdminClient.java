@@ -95,6 +95,18 @@ public final class AdminClient implements AutoCloseable {
     return requestStatus(GetStatusRequest.getDefaultInstance());
   }
 
+  /**
+   * Returns the status of all nodes and one job, or throws with {@link ErrorCode#NOT_FOUND}.
+   *
+   * @param hasTiming adds the last minute's durations by stage, and each shard's lag
+   */
+  public GetStatusResponse getStatus(String jobName, boolean hasTiming) {
+    GetStatusResponse status =
+        requestStatus(
+            GetStatusRequest.newBuilder().setDetailedJobName(jobName).setTiming(hasTiming).build());
+    return status.toBuilder().clearJobs().addJobs(selectJob(status, jobName)).build();
+  }
+
   /** Returns the cluster's feature level. */
   public FeatureLevel getFeatureLevel() {
     return FeatureLevel.fromNumber(

@@ -6,6 +6,7 @@ import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadPriority;
+import io.epochlog.rpc.proto.Stage;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -101,6 +102,7 @@ final class FrameFetcher {
     private final CompletableFuture<ByteBuf> result = new CompletableFuture<>();
     private final Backoff backoff = context.createBackoff();
     private boolean hasFailed;
+    private long stageStartNanos = context.loop().getNanoTime();
     private long firstFailureNanos;
     private @Nullable SinkTaskFailure persistentFailure;
 
@@ -131,6 +133,10 @@ final class FrameFetcher {
     }
 
     private CompletableFuture<?> sendRead(ReadPriority priority) {
+      if (!hasFailed) {
+        log.getStages().recordStage(Stage.STAGE_READ_ADMISSION, stageStartNanos);
+        stageStartNanos = context.loop().getNanoTime();
+      }
       Function<List<FrameRange>, CompletableFuture<ByteBuf>> reader =
           missing ->
               context.blobClient().readFrames(blob.getId(), blob.getReplicas(), missing, priority);
@@ -152,6 +158,7 @@ final class FrameFetcher {
                       frames.release();
                     } else {
                       lastReadNanos = context.loop().getNanoTime();
+                      log.getStages().recordStage(Stage.STAGE_LOG_READ, stageStartNanos);
                       activeReads.remove(this);
                       startQueuedReads();
                       result.complete(frames);

@@ -7,6 +7,7 @@ import io.epochlog.client.encryption.KeyFileException;
 import io.epochlog.client.encryption.LogKeys;
 import io.epochlog.core.block.BlockKey;
 import io.epochlog.core.id.LogId;
+import io.epochlog.rpc.StageTimer;
 import io.epochlog.rpc.proto.AcquireReadBudgetRequest;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.ObservedCheckpoint;
@@ -47,6 +48,7 @@ public final class SinkTaskClient {
   private final SinkTaskId sinkTaskId;
   private final SharedPolls sharedPolls;
   private final ObservedCheckpoints checkpoints;
+  private final StageTimer stages;
   private final JobSpec job;
   private final long lastUncheckedUpdateEpoch;
   private volatile @Nullable BlockKey key;
@@ -77,6 +79,11 @@ public final class SinkTaskClient {
     this.sinkTaskId = sinkTaskId;
     this.sharedPolls = sharedPolls;
     checkpoints = sharedPolls.checkpoints;
+    stages = new StageTimer(context.loop()::getNanoTime);
+  }
+
+  public StageTimer getStages() {
+    return stages;
   }
 
   /** Returns the checkpoints up to which this sink task and its predecessors may have read rows. */

@@ -18,6 +18,7 @@ import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.sink.Retention;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.BacklogTrend;
+import io.epochlog.coordinator.term.CatchUpEstimator;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.RateMeter;
 import io.epochlog.coordinator.term.Term;
@@ -43,7 +44,7 @@ import java.util.concurrent.CompletableFuture;
 /** The leader's components for one job. */
 final class JobController implements DiskController.Job {
   /** A sink's controller and its measured rates. */
-  record SinkEntry(ReaderController readers, RateMeter committedRows) {}
+  record SinkEntry(ReaderController readers, RateMeter committedRows, CatchUpEstimator catchUp) {}
 
   private final Term term;
   private final LogState log;
@@ -130,6 +131,7 @@ final class JobController implements DiskController.Job {
       if (blobs.canStartSinkTasks()) {
         entry.readers().advanceState();
       }
+      entry.catchUp().recordBacklog(nowNanos, log.getBacklogRows(sink));
       entry
           .committedRows()
           .recordTotal(
@@ -258,7 +260,8 @@ final class JobController implements DiskController.Job {
             new SinkEntry(
                 new ReaderController(
                     term, log, sink, workers, backgroundCommands, readBudget, locator),
-                new RateMeter()));
+                new RateMeter(),
+                new CatchUpEstimator()));
   }
 
   SplitStatusTable getSplits() {

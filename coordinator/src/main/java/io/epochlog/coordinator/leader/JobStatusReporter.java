@@ -16,6 +16,7 @@ import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.DeadLetterCount;
+import io.epochlog.rpc.proto.GetStatusRequest;
 import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.RangeOwner;
@@ -43,7 +44,8 @@ final class JobStatusReporter {
     log = job.getLog();
   }
 
-  JobStatus describeJob(WorkerRegistry workers, BlobService blobs, boolean detailed) {
+  JobStatus describeJob(WorkerRegistry workers, BlobService blobs, GetStatusRequest request) {
+    boolean detailed = log.getSpec().getName().equals(request.getDetailedJobName());
     BlobNodeRegistry blobNodes = blobs.getNodes();
     Plan plan = log.getWriters().getPlan();
     JobStatus.Builder status =
@@ -96,6 +98,9 @@ final class JobStatusReporter {
     if (detailed) {
       status.addAllNextSequences(log.getSaved().getSequences(log.getAllVnodes()));
       status.addAllWriters(listOwners(plan));
+    }
+    if (request.getTiming() && (detailed || request.getDetailedJobName().isEmpty())) {
+      new TimingReporter(term.getStageTimes(), log, this::computeLagMillis).addTiming(status);
     }
     return status.build();
   }
@@ -210,12 +215,10 @@ final class JobStatusReporter {
       blobs.describeSinkTaskWait().ifPresent(status::setLastError);
     }
     describeKeyOrderCheck(sink.getSpec(), status);
-    double netRowsPerSecond = status.getCommittedRowsPerSecond() - job.getSavedRowsPerSecond();
     if (status.getBacklogRows() > 0
         && status.getState().equals("running")
-        && netRowsPerSecond > 0
         && status.getLagMs() > 2 * log.getSpec().getCheckpointIntervalMs()) {
-      status.setCatchUpEstimateSeconds(Math.round(status.getBacklogRows() / netRowsPerSecond));
+      entry.catchUp().estimateSeconds().ifPresent(status::setCatchUpEstimateSeconds);
     }
     if (detailed) {
       status.setTruncation(sink.getTruncationPoints(log.getAllVnodes()));

@@ -15,6 +15,7 @@ import io.epochlog.coordinator.state.SplitTable;
 import io.epochlog.coordinator.state.external.ExternalLog;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
+import io.epochlog.coordinator.term.StageTimes;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.write.WriteProtocol;
 import io.epochlog.coordinator.write.WriterController;
@@ -518,10 +519,10 @@ public final class Leader {
             log ->
                 status.addJobs(
                     new JobStatusReporter(term, cluster.getJob(log))
-                        .describeJob(
-                            cluster.getWorkers(),
-                            cluster.getBlobs(),
-                            log.getSpec().getName().equals(request.getDetailedJobName()))));
+                        .describeJob(cluster.getWorkers(), cluster.getBlobs(), request)));
+    if (request.getTiming()) {
+      status.addAllStages(term.getStageTimes().describeStages(List.of(StageTimes.Owner.LEADER)));
+    }
     return status.build();
   }
 

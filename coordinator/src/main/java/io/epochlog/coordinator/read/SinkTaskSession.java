@@ -12,6 +12,7 @@ import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.coordinator.term.StageTimes;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.ActorId;
@@ -333,6 +334,11 @@ final class SinkTaskSession {
               getRange());
       term.getHealth().getConnectors().recordState(use, report.getError());
     }
+    term.getStageTimes()
+        .recordReport(
+            new StageTimes.Owner(startPhase.getSinkId(), sinkTask.shardIndex()),
+            sinkTask.worker().getNodeId(),
+            report.getStagesList());
     progress = report.getProgress();
     utilization = report.getUtilization();
     demandedRowsPerSecond =

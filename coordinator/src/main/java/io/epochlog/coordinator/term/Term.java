@@ -14,6 +14,7 @@ import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ClusterEvent;
 import io.epochlog.rpc.proto.ErrorCode;
+import io.epochlog.rpc.proto.Stage;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class Term {
   private final NodeHealth health = new NodeHealth(this::getActiveNanos, this::recordEvent);
   private final Queue<ClusterEvent> events = EvictingQueue.create(MAX_EVENT_COUNT);
   private final CommandQueue sharedCommands;
+  private final StageTimes stageTimes;
   private long lastTickNanos;
   private long activeNanos;
   private final Multiset<String> assignmentChangesByNodeId = HashMultiset.create();
@@ -72,6 +74,7 @@ public final class Term {
     this.options = options;
     this.stateMachine = stateMachine;
     this.eventLogger = eventLogger;
+    stageTimes = new StageTimes(loop::getNanoTime);
     sharedCommands = new CommandQueue(this, SHARED_ENTRIES_IN_FLIGHT);
     actorCounts = ActorCounts.countActors(stateMachine.getState());
     lastTickNanos = loop.getNanoTime();
@@ -127,6 +130,10 @@ public final class Term {
     return health;
   }
 
+  public StageTimes getStageTimes() {
+    return stageTimes;
+  }
+
   public ClusterState getState() {
     return stateMachine.getState();
   }
@@ -162,6 +169,11 @@ public final class Term {
   public void advanceClock() {
     long nowNanos = loop.getNanoTime();
     health.getLeaderDelay().recordTick(nowNanos - lastTickNanos - options.tickInterval().toNanos());
+    stageTimes.recordDuration(
+        StageTimes.Owner.LEADER,
+        Stage.STAGE_LOOP_DELAY,
+        "",
+        nowNanos - lastTickNanos - options.tickInterval().toNanos());
     activeNanos +=
         Math.min(nowNanos - lastTickNanos, MAX_TICKS_PER_PASS * options.tickInterval().toNanos());
     lastTickNanos = nowNanos;

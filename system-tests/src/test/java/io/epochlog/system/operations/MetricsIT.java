@@ -61,6 +61,9 @@ class MetricsIT {
     }
     assertThat(allMetrics)
         .contains("epochlog_sink_state{job_name=\"events\",sink=\"local\",state=\"paused\"} 1")
+        .containsPattern(
+            "epochlog_shard_lag_seconds\\{job_name=\"events\",shard=\"0\",sink=\"local\"} [1-9]")
+        .contains("epochlog_leader_stage_max_seconds{stage=\"loop_delay\"}")
         .doesNotContain("vnode=");
     cluster.runCommand("sink", "set", "events", "local", "--rows-per-second", "3000");
     cluster.runCommand("sink", "resume", "events", "local");

@@ -13,6 +13,7 @@ import io.epochlog.client.stream.DecodeStep;
 import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.runtime.ScheduledTask;
+import io.epochlog.rpc.proto.Stage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -131,7 +132,9 @@ final class SinkCaller {
 
   CompletableFuture<StoreState> claimVnodes() {
     long startNanos = sinkTask.getLoop().getNanoTime();
-    return runTask("claim", timeouts.getClaimTimeoutNanos(), this::openConnection)
+    return timeStage(
+            Stage.STAGE_SINK_CLAIM,
+            runTask("claim", timeouts.getClaimTimeoutNanos(), this::openConnection))
         .whenComplete(
             (progress, failure) -> {
               if (failure == null) {
@@ -165,6 +168,7 @@ final class SinkCaller {
   CompletableFuture<Long> writeRows(RowProducer producer) {
     lease.raiseLimit();
     return runTransactionTask(
+        Stage.STAGE_SINK_WRITE,
         "write",
         () -> {
           if (lease.getLimitBytes() > appliedLimitBytes) {
@@ -197,6 +201,7 @@ final class SinkCaller {
   CompletableFuture<Boolean> writeChanges(LongFunction<ChangeBatch> producer) {
     lease.raiseLimit();
     return runTransactionTask(
+        Stage.STAGE_SINK_WRITE,
         "write",
         () -> {
           if (lease.getLimitBytes() > appliedLimitBytes) {
@@ -218,6 +223,7 @@ final class SinkCaller {
 
   private CompletableFuture<?> commitRows(List<ProgressUpdate> updates, long minSequenceSum) {
     return runTransactionTask(
+            Stage.STAGE_SINK_COMMIT,
             "commit",
             () -> {
               SinkConnection opened = Objects.requireNonNull(connection);
@@ -236,6 +242,7 @@ final class SinkCaller {
 
   <T> CompletableFuture<T> callCoordinated(String name, CoordinatedCall<T> call) {
     return runTransactionTask(
+        Stage.STAGE_SINK_COMMIT,
         name,
         () ->
             Objects.requireNonNull(
@@ -409,6 +416,14 @@ final class SinkCaller {
   private void restartTimeout() {
     slowestCallNanos.accumulateAndGet(getCallNanos(), Math::max);
     callStartNanos = sinkTask.getLoop().getNanoTime();
+  }
+
+  private <T> CompletableFuture<T> timeStage(Stage stage, CompletableFuture<T> call) {
+    return sinkTask.log().getStages().timeStage(stage, call);
+  }
+
+  private <T> CompletableFuture<T> runTransactionTask(Stage stage, String name, Callable<T> task) {
+    return timeStage(stage, runTransactionTask(name, task));
   }
 
   private <T> CompletableFuture<T> runTransactionTask(String name, Callable<T> task) {

@@ -201,6 +201,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
             .setMinMemoryBytes(sink.getMinLeaseBytes())
             .setCommitsSettled(sink.areCommitsSettled())
             .addAllObservedCheckpoints(sinkTask.log().getObservedCheckpoints().listCheckpoints())
+            .addAllStages(sinkTask.log().getStages().takeDueTimes())
             .setProgress(committer.measureProgress());
     rateLimiter.measureDemand().ifPresent(report::setDemandedRowsPerSecond);
     sink.getDeadLetters().findCount().ifPresent(report::setDeadLetters);

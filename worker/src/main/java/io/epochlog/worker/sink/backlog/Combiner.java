@@ -15,6 +15,7 @@ import io.epochlog.client.stream.StreamRange;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.ColumnSelection;
+import io.epochlog.rpc.proto.Stage;
 import io.epochlog.rpc.proto.SyncRunsRequest;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.TableDefinition;
@@ -258,7 +259,9 @@ public final class Combiner {
               context.loop().getNanoTime());
       runningStep = step;
       CompletableFuture<Void> outcome =
-          CompletableFuture.runAsync(step::combineRows, pool.getExecutor())
+          CompletableFuture.runAsync(
+                  () -> log.getStages().runStage(Stage.STAGE_COMBINE, step::combineRows),
+                  pool.getExecutor())
               .whenCompleteAsync((_, _) -> {}, context.loop());
       context.loop().handleOutcome(outcome, _ -> finishStep(step), _ -> outcome.join());
     }
