@@ -1,7 +1,9 @@
 package io.epochlog.coordinator;
 
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.AnsweredReports;
 import io.epochlog.rpc.AssignmentAssembler;
+import io.epochlog.rpc.BarrierTimer;
 import io.epochlog.rpc.CoordinatorCaller;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.RpcException;
@@ -15,7 +17,6 @@ import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
 import io.epochlog.rpc.proto.PollLogRequest;
 import io.epochlog.rpc.proto.PollWriterRequest;
-import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
@@ -31,7 +32,6 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.rpc.proto.WriterId;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -121,10 +121,6 @@ final class WarmUpWorker {
             pollLog(sinkTask, vnodes, Math.max(epoch, response.getPollLog().getThroughEpoch())));
   }
 
-  private void sendReport(ReportPhaseRequest.Builder report) {
-    sendRequest(Request.newBuilder().setReportPhase(report.setWorker(identity)), _ -> {});
-  }
-
   /** Repeats {@code request} until it is answered or its sender is fenced. */
   private void sendRequest(Request.Builder request, Consumer<Response> onResponse) {
     leader
@@ -143,14 +139,16 @@ final class WarmUpWorker {
   private final class Writer {
     private final WriterAssignment assignment;
     private final WriterId writerId;
-    private ReportPhaseRequest.Builder lastReport = ReportPhaseRequest.newBuilder();
+    private final BarrierTimer barriers;
+    private final AnsweredReports answeredReports = new AnsweredReports();
     private long pollNumber;
     private long blobId;
-    private long barrierEpoch;
     private long segmentCount;
 
     Writer(WriterAssignment assignment) {
       this.assignment = assignment;
+      barriers =
+          new BarrierTimer(loop, assignment.getStartPhase().getEpoch(), this::reportSegments);
       writerId =
           WriterId.newBuilder()
               .setLogId(assignment.getStartPhase().getLogId())
@@ -175,7 +173,9 @@ final class WarmUpWorker {
             sendReport(
                 ReportPhaseRequest.newBuilder()
                     .setPhase(assignment.getStartPhase())
-                    .addAllActors(assignment.getActorsList()));
+                    .setWorker(identity)
+                    .addAllActors(assignment.getActorsList())
+                    .build());
             sendPoll(0);
           });
     }
@@ -185,27 +185,33 @@ final class WarmUpWorker {
           PollWriterRequest.newBuilder()
               .setWriter(writerId)
               .setPollNumber(++pollNumber)
-              .setBarrierEpoch(barrierEpoch)
+              .setBarrierEpoch(barriers.getAnnouncedEpoch())
               .setHeldCreditBytes(heldCreditBytes)
               .setUnfinishedSplitCount(1);
       sendRequest(
           Request.newBuilder().setPollWriter(poll),
           response -> {
-            reportSegment(response.getPollWriter());
+            barriers.applyResponse(response.getPollWriter());
+            answeredReports.takeMissingReports(response.getPollWriter()).forEach(this::sendReport);
             sendPoll(response.getPollWriter().getCreditLimitBytes());
           });
     }
 
-    /** Reports one row of one byte in each vnode. */
-    private void reportSegment(PollWriterResponse response) {
-      long epoch = response.getBarrierEpoch();
-      if (epoch <= barrierEpoch) {
-        if (response.getNeedsReport()) {
-          sendReport(lastReport);
-        }
-        return;
+    private void sendReport(ReportPhaseRequest report) {
+      sendRequest(
+          Request.newBuilder().setReportPhase(report), _ -> answeredReports.addReport(report));
+    }
+
+    private void reportSegments(long lastEpoch) {
+      for (long epoch = assignment.getStartPhase().getEpoch() + segmentCount;
+          epoch <= lastEpoch;
+          epoch++) {
+        reportSegment(epoch);
       }
-      barrierEpoch = epoch;
+    }
+
+    /** Reports one row of one byte in each vnode. */
+    private void reportSegment(long epoch) {
       SegmentReport.Builder segment = SegmentReport.newBuilder().setSegmentNumber(epoch);
       for (SplitState split : assignment.getSplitsList()) {
         segment
@@ -222,17 +228,16 @@ final class WarmUpWorker {
           .setLength(++segmentCount)
           .getIndexBuilder()
           .setSegmentNumber(epoch);
-      lastReport =
+      sendReport(
           ReportPhaseRequest.newBuilder()
               .setPhase(
                   assignment.getStartPhase().toBuilder()
                       .setKind(PhaseKind.CHECKPOINT)
                       .setEpoch(epoch))
               .addAllActors(assignment.getActorsList())
-              .setSegment(segment);
-      ReportPhaseRequest.Builder report = lastReport;
-      loop.schedule(
-          Duration.of(response.getBarrierDelayUs(), ChronoUnit.MICROS), () -> sendReport(report));
+              .setWorker(identity)
+              .setSegment(segment)
+              .build());
     }
   }
 }

@@ -379,15 +379,20 @@ final class ScriptedCoordinator {
 
   ReportPhaseRequest.Builder awaitBarrier(String nodeId, WriterAssignment writer) {
     WriterId writerId = getWriterId(nodeId, writer);
-    long epoch = pollWriter(writerId).getBarrierEpoch();
+    long epoch = pollOldestBarrier(writerId);
     for (int attempt = 0; attempt < 20 && epoch <= getJob().getCommittedEpoch(); attempt++) {
-      epoch = pollWriter(writerId).getBarrierEpoch();
+      epoch = pollOldestBarrier(writerId);
     }
     return ReportPhaseRequest.newBuilder()
         .setPhase(writer.getStartPhase().toBuilder().setKind(PhaseKind.CHECKPOINT).setEpoch(epoch))
         .setWorker(getWorker(nodeId))
         .addAllActors(writer.getActorsList())
         .setSegment(SegmentReport.newBuilder().setSegmentNumber(epoch));
+  }
+
+  private long pollOldestBarrier(WriterId writerId) {
+    PollWriterResponse response = pollWriter(writerId);
+    return response.getBarrierEpoch() - response.getEarlierBarrierDelaysUsCount();
   }
 
   String sendReport(ReportPhaseRequest.Builder report) {

@@ -69,7 +69,7 @@ final class LeaderOverload implements WorkerFaults.Script {
   }
 
   /** A leader without peers restarts. */
-  private static void failLeader(
+  static void failLeader(
       SimulatedCluster cluster, LastingFaults faults, Draws draws, Runnable limitCpuTime) {
     NodeId leaderId = cluster.consensus.findLeader().orElseThrow();
     CoordinatorHost leader =

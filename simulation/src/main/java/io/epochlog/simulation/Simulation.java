@@ -139,6 +139,9 @@ final class Simulation {
       world.enableOrderBarriers(/* hasKeyedSinks= */ model == FaultModel.KEY_ORDER);
       world.addObserver(new SinksKnowWhatOrdersKeys(world));
     }
+    if (model == FaultModel.SHORT_INTERVAL) {
+      world.setCheckpointInterval(draws.drawMillis(30, 120));
+    }
     limitBarrierWait(world, model, seed);
     recovery = new RecoveryCheck(world, cluster, admin, output);
     upgradeFaults = model == FaultModel.UPGRADE ? new UpgradeFaults(world, cluster, admin) : null;
@@ -156,7 +159,8 @@ final class Simulation {
   private static void limitBarrierWait(World world, FaultModel model, long seed) {
     if (model == FaultModel.LATE_WORKER) {
       world.setMaxBarrierWait(Duration.ofMillis(50));
-    } else if (model == FaultModel.LATE_GROUPS) {
+    } else if (model == FaultModel.LATE_GROUPS
+        || (model == FaultModel.SHORT_INTERVAL && seed % 2 == 0)) {
       world.setMaxBarrierWait(
           Duration.ofMillis(world.getDraws().drawElement(List.of(0, 0, 1, 5, 50))));
       if (seed % 3 == 0) {
@@ -190,6 +194,10 @@ final class Simulation {
                     seed,
                     seed % 4 == 0 ? LeaderOverload.LARGE_WORKER_COUNT : SCRIPT_WORKER_COUNT,
                     new LeaderOverload());
+            case PLANNED_BARRIERS -> {
+              world.setCheckpointInterval(world.getDraws().drawMillis(40, 120));
+              runScript(world, seed, SCRIPT_WORKER_COUNT, new PlannedBarrierRaces());
+            }
             case ROLLBACK -> new RollbackSimulation(world).runPhases();
             case CONSUMER -> new ConsumerSimulation(world).runPhases();
             case CONSUMER_BARRIERS -> {

@@ -74,7 +74,7 @@ final class SteadyLoad implements Observer {
     submission
         .getJobBuilder()
         .setParallelism(submission.getSplitIdsCount())
-        .setCheckpointIntervalMs(1000)
+        .setCheckpointIntervalMs(world.chooseCheckpointIntervalMillis(1000))
         .setBacklogCapBytes(SimulatedJob.UNREACHABLE_CAP_BYTES)
         .getSourceBuilder()
         .clearRowsPerSecond();

@@ -2,12 +2,15 @@ package io.epochlog.benchmarks.headroom;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import io.epochlog.client.stream.HeadPolls;
 import io.epochlog.client.stream.ReaderOptions;
 import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.PollLogRequest;
+import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Response;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.worker.sink.SinkTaskReporter;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The sink tasks of one sink on one worker. Like real ones, they share their polls and reports.
@@ -30,6 +34,7 @@ final class LightSink {
   private final boolean sinkAvailable;
   private final SinkTaskReporter reporter;
   private final SequencedMap<SinkTaskId, LightSinkTask> sinkTasksById = new LinkedHashMap<>();
+  private final HeadPolls headPolls = new HeadPolls();
   private boolean isPolling;
 
   LightSink(PollingClient client, WorkerIdentity worker, boolean sinkAvailable) {
@@ -75,21 +80,29 @@ final class LightSink {
       return;
     }
     Map.Entry<SinkTaskId, LightSinkTask> first = sinkTasksById.firstEntry();
-    PollLogRequest.Builder poll =
-        PollLogRequest.newBuilder()
-            .setSinkTask(first.getKey())
-            .setAfterEpoch(first.getValue().getEpoch())
-            .setReadsIndexPages(true)
-            .setShared(true);
+    HeadPolls.Sender sender =
+        (afterEpoch, isAhead) ->
+            sendPoll(
+                PollLogRequest.newBuilder()
+                    .setSinkTask(first.getKey())
+                    .setAfterEpoch(afterEpoch)
+                    .setAhead(isAhead));
     client
         .getLoop()
         .handleOutcome(
-            client.call(Request.newBuilder().setPollLog(poll)),
-            reply -> {
-              commitThrough(reply.getPollLog().getThroughEpoch());
+            headPolls.joinPoll(first.getValue().getEpoch(), sender),
+            response -> {
+              headPolls.sendNextPolls(response, sender);
+              commitThrough(response.getThroughEpoch());
               pollLog();
             },
             _ -> client.getLoop().schedule(RETRY_DELAY, this::pollLog));
+  }
+
+  private CompletableFuture<PollLogResponse> sendPoll(PollLogRequest.Builder poll) {
+    return client
+        .call(Request.newBuilder().setPollLog(poll.setReadsIndexPages(true).setShared(true)))
+        .thenApply(Response::getPollLog);
   }
 
   private void commitThrough(long epoch) {

@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.writer.SplitOffset;
 import io.epochlog.client.writer.UploadOptions;
+import io.epochlog.rpc.AnsweredReports;
+import io.epochlog.rpc.BarrierTimer;
 import io.epochlog.rpc.proto.AllocateBlobsRequest;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.BlobExtent;
@@ -39,7 +41,12 @@ final class LightWriter {
   private final BlobLengthSender lengthSender;
 
   private final Deque<BlobPlacement> blobs = new ArrayDeque<>();
-  private ReportPhaseRequest answeredReport = ReportPhaseRequest.getDefaultInstance();
+  private final BarrierTimer barriers;
+  private final AnsweredReports answeredReports = new AnsweredReports();
+
+  /** Built ahead, or the writers of one machine would queue for its processors at the barrier. */
+  private final Deque<ReportPhaseRequest> plannedReports = new ArrayDeque<>();
+
   private long pollNumber;
   private long barrierEpoch;
   private long creditLimitBytes;
@@ -65,6 +72,8 @@ final class LightWriter {
             .setWorker(worker)
             .build();
     lastSegmentEpoch = findStartEpoch(assignment);
+    barrierEpoch = assignment.getStartPhase().getEpoch() - 1;
+    barriers = new BarrierTimer(client.getLoop(), barrierEpoch + 1, this::sendPlannedReports);
     // As in a real writer, the first blob lasts between half and all of the usual time.
     blobSegmentCount = ThreadLocalRandom.current().nextLong(computeSegmentsPerBlob(0) / 2 + 1);
   }
@@ -103,7 +112,7 @@ final class LightWriter {
             PollWriterRequest.newBuilder()
                 .setWriter(id)
                 .setPollNumber(++pollNumber)
-                .setBarrierEpoch(barrierEpoch)
+                .setBarrierEpoch(barriers.getAnnouncedEpoch())
                 .setHeldCreditBytes(creditLimitBytes)
                 .setUnfinishedSplitCount(assignment.getSplitsCount()));
   }
@@ -129,13 +138,11 @@ final class LightWriter {
 
   private void handlePollResponse(PollWriterResponse poll) {
     creditLimitBytes = poll.getCreditLimitBytes();
-    if (poll.getNeedsReport()
-        && answeredReport.getSegment().getSegmentNumber() == poll.getBarrierEpoch()) {
-      sendReport(answeredReport);
-      answeredReport = ReportPhaseRequest.getDefaultInstance();
-    }
-    if (poll.getBarrierEpoch() > barrierEpoch && !blobs.isEmpty()) {
-      barrierEpoch = poll.getBarrierEpoch();
+    answeredReports.takeMissingReports(poll).forEach(this::sendReport);
+    while (poll.getBarrierEpoch() > barrierEpoch) {
+      if (blobs.isEmpty()) {
+        return;
+      }
       long intervalMillis = poll.getNextBarrierInMs() - poll.getBarrierDelayUs() / 1_000;
       // A late barrier can have any interval, but only once.
       fillIntervalCount =
@@ -143,14 +150,15 @@ final class LightWriter {
               ? fillIntervalCount + 1
               : 0;
       segmentsPerBlob = fillIntervalCount > 3 ? 1 : computeSegmentsPerBlob(poll.getMaxBlobAgeMs());
-      long dueNanos = client.getLoop().getNanoTime() + poll.getBarrierDelayUs() * 1_000;
-      // Built ahead, or the writers of one machine would queue for its processors at the segment.
-      ReportPhaseRequest report = createSegmentReport(barrierEpoch);
-      client
-          .getLoop()
-          .schedule(
-              Duration.ofNanos(dueNanos - client.getLoop().getNanoTime()),
-              () -> sendReport(report));
+      plannedReports.add(createSegmentReport(++barrierEpoch));
+    }
+    barriers.applyResponse(poll);
+  }
+
+  private void sendPlannedReports(long lastEpoch) {
+    while (!plannedReports.isEmpty()
+        && plannedReports.element().getPhase().getEpoch() <= lastEpoch) {
+      sendReport(plannedReports.remove());
     }
   }
 
@@ -218,6 +226,6 @@ final class LightWriter {
 
   private void sendReport(ReportPhaseRequest report) {
     client.sendRequest(
-        () -> Request.newBuilder().setReportPhase(report), _ -> answeredReport = report);
+        () -> Request.newBuilder().setReportPhase(report), _ -> answeredReports.addReport(report));
   }
 }

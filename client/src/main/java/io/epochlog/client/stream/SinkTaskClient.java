@@ -16,9 +16,7 @@ import io.epochlog.rpc.proto.PollLogResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.SinkTaskId;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -40,7 +38,7 @@ public final class SinkTaskClient {
 
   /** The polls that the sink tasks of one sink on this worker share, and what they have shown. */
   public static final class SharedPolls {
-    private final Map<Long, CompletableFuture<PollLogResponse>> pollsByEpoch = new HashMap<>();
+    private final HeadPolls headPolls = new HeadPolls();
     private ObservedCheckpoints checkpoints = new ObservedCheckpoints();
   }
 
@@ -177,7 +175,7 @@ public final class SinkTaskClient {
       hasPolled = true;
       context.discardCachedFrames(getLogId());
     }
-    return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendPoll(afterEpoch, false))
+    return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendOwnPoll(afterEpoch))
         .thenApply(
             response -> {
               response
@@ -283,35 +281,34 @@ public final class SinkTaskClient {
    * it asks by itself.
    */
   private CompletableFuture<PollLogResponse> joinSharedPoll(long afterEpoch) {
-    return findOrSendSharedPoll(afterEpoch)
+    return sharedPolls
+        .headPolls
+        .joinPoll(afterEpoch, this::sendSharedPoll)
         .thenCompose(
             response -> {
-              if (response.getGenerationsByFirstVnodeOrDefault(sinkTaskId.getFirstVnode(), 0)
-                  != sinkTaskId.getGeneration()) {
-                return sendPoll(afterEpoch, false);
+              if (response.getHeadEpoch() < afterEpoch
+                  || response.getGenerationsByFirstVnodeOrDefault(sinkTaskId.getFirstVnode(), 0)
+                      != sinkTaskId.getGeneration()) {
+                return sendOwnPoll(afterEpoch);
               }
-              // Sent before the epoch is read, the next poll is in time for the worker's next
-              // report.
-              if (pollListener == null && response.getThroughEpoch() == response.getHeadEpoch()) {
-                findOrSendSharedPoll(response.getHeadEpoch());
+              if (pollListener == null) {
+                sharedPolls.headPolls.sendNextPolls(response, this::sendSharedPoll);
               }
               return completedFuture(response);
             });
   }
 
-  private CompletableFuture<PollLogResponse> findOrSendSharedPoll(long afterEpoch) {
-    sharedPolls.pollsByEpoch.values().removeIf(CompletableFuture::isDone);
-    return sharedPolls.pollsByEpoch.computeIfAbsent(afterEpoch, epoch -> sendPoll(epoch, true));
+  private CompletableFuture<PollLogResponse> sendOwnPoll(long afterEpoch) {
+    return sendPoll(PollLogRequest.newBuilder().setAfterEpoch(afterEpoch));
   }
 
-  private CompletableFuture<PollLogResponse> sendPoll(long afterEpoch, boolean shared) {
-    PollLogRequest.Builder poll =
-        PollLogRequest.newBuilder()
-            .setSinkTask(sinkTaskId)
-            .setAfterEpoch(afterEpoch)
-            .setSkippedEpoch(skippedEpoch)
-            .setReadsIndexPages(true)
-            .setShared(shared);
+  private CompletableFuture<PollLogResponse> sendSharedPoll(long afterEpoch, boolean isAhead) {
+    return sendPoll(
+        PollLogRequest.newBuilder().setAfterEpoch(afterEpoch).setShared(true).setAhead(isAhead));
+  }
+
+  private CompletableFuture<PollLogResponse> sendPoll(PollLogRequest.Builder poll) {
+    poll.setSinkTask(sinkTaskId).setSkippedEpoch(skippedEpoch).setReadsIndexPages(true);
     List<ObservedCheckpoint> observed =
         pollListener == null ? List.of() : checkpoints.listCheckpoints();
     return context

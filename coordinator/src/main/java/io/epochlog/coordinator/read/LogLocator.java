@@ -13,6 +13,7 @@ import io.epochlog.coordinator.state.blob.LogBlobs;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.LongPolls;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.BlobLocation;
@@ -47,6 +48,7 @@ public final class LogLocator {
   /** While a checkpoint is announced, because the polls of several workers name each blob. */
   private @Nullable Map<Long, BlobLocation> announcedLocationsByBlobId;
 
+  private long announcementCount;
   private long firstTailEpoch;
   private long firstCurrentEpoch;
 
@@ -101,7 +103,8 @@ public final class LogLocator {
   /** Wakes the sink tasks that wait for a new epoch. */
   public void announceCheckpoint() {
     announcedLocationsByBlobId = new HashMap<>();
-    polls.releaseAll();
+    announcementCount++;
+    polls.releaseUpdated();
     announcedLocationsByBlobId = null;
   }
 
@@ -117,8 +120,14 @@ public final class LogLocator {
     // The sink and the sink task are checked again at the answer, since a removal or a schema
     // change may
     // have fenced them meanwhile.
+    boolean isReadable = getLastReadableEpoch(getSink(poll), poll) > poll.getAfterEpoch();
+    long arrivalCount = announcementCount;
     return polls.answerPoll(
-        getLastReadableEpoch(getSink(poll), poll) > poll.getAfterEpoch(),
+        () ->
+            isReadable
+                || (announcementCount > arrivalCount
+                    && (!poll.getAhead()
+                        || log.getCommittedEpoch().value() > poll.getAfterEpoch())),
         () -> {
           SinkState state = getSink(poll);
           List<PlannedSinkTask> sinkTasks = sink.listPollingSinkTasks(poll);
@@ -129,6 +138,7 @@ public final class LogLocator {
                       new Epoch(poll.getAfterEpoch()),
                       Math.max(poll.getAfterEpoch(), lastReadableEpoch))
                   .setLastReadableEpoch(lastReadableEpoch)
+                  .setAcceptsPollsAhead(BarrierSchedule.plansAhead(term, log))
                   .addAllOrderBarrierEpochs(OrderBarriers.listBarriers(log))
                   .setMinSequenceSum(OrderBarriers.computeMinSequenceSum(log, state));
           checkIndexPages(response, poll.getReadsIndexPages());

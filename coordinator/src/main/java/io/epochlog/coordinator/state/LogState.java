@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** A log's settings, writer generation, last checkpoint and sinks. */
 public final class LogState {
   /**
-   * The epochs that a generation may have used beyond its last checkpoint: the one whose barrier is
-   * open, and the one whose rows follow that barrier.
+   * A new plan skips this many epochs: that of an open barrier, and that of the rows after it. Its
+   * segments are told from those of further open barriers by their generation.
    */
   private static final int RESERVED_EPOCH_COUNT = 2;
 

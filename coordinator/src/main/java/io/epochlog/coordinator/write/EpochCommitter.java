@@ -1,6 +1,6 @@
 package io.epochlog.coordinator.write;
 
-import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.coordinator.blobs.BlobNodeRegistry;
@@ -11,15 +11,18 @@ import io.epochlog.coordinator.proto.CommitCheckpoint;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.Term;
+import io.epochlog.coordinator.write.checkpoint.Barrier;
 import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
 import io.epochlog.coordinator.write.checkpoint.CheckpointTimer;
 import io.epochlog.coordinator.write.checkpoint.CompletionRecorder;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.BlobExtent;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.PhaseKind;
+import io.epochlog.rpc.proto.PollWriterResponse;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,14 +36,15 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Issues the barriers of one log, and commits the segments of its groups as epochs.
  *
- * <p>One barrier is open at a time, so the only one that any leader can have issued beyond the last
- * checkpoint is that of {@link LogState#getNextEpoch}. It stays open while groups are replaced: the
- * others' reports still count, and a new group's first segment ends at it.
+ * <p>Epochs are committed in order, from {@link LogState#getNextEpoch}. Their barriers stay open
+ * while groups are replaced: the others' reports still count, and a new group's first segment ends
+ * at the oldest.
  *
  * <p>An epoch waits for all groups, or for at most the job's {@code max_barrier_wait} once half
  * have reported. A late segment joins the next epoch. A barrier's checkpoint completes only when
@@ -63,36 +67,34 @@ final class EpochCommitter {
   private final CompletionRecorder completions;
   private final BarrierSchedule schedule;
   private final CheckpointTimer timer;
+  private final Consumer<Barrier> onBarrier;
   private final Runnable onDue;
   private @Nullable ScheduledTask dueTimer;
   private long barrierEpoch;
   private long segmentEndNanos;
-  private boolean barrierOpen;
   private boolean finalBarrierIssued;
-  private boolean waitsForAllGroups;
-
-  /** When the open epoch stops waiting for late groups. */
-  private OptionalLong waitEndNanos = OptionalLong.empty();
 
   /** The committed epochs whose barriers some group's committed segments do not cover yet. */
   private final Queue<Long> incompleteEpochs = new ArrayDeque<>();
 
   private final Map<WriterGroup, Long> fragmentedBlobIds = new HashMap<>();
 
-  /** The groups that have not reported the open barrier. */
-  private int missingCount;
-
-  /** {@code onDue} runs when a barrier may be issued, or the wait for late groups has ended. */
+  /**
+   * {@code onBarrier} gets each new barrier. {@code onDue} runs when a barrier may be issued, or
+   * the wait for late groups has ended.
+   */
   EpochCommitter(
       Term term,
       LogState log,
       WriterGroups groups,
       BlobNodeRegistry blobNodes,
       CommandQueue backgroundCommands,
+      Consumer<Barrier> onBarrier,
       Runnable onDue) {
     this.term = term;
     this.log = log;
     this.groups = groups;
+    this.onBarrier = onBarrier;
     this.onDue = onDue;
     extents = new ExtentVerifier(term, blobNodes);
     completions = new CompletionRecorder(term, log, backgroundCommands);
@@ -111,13 +113,18 @@ final class EpochCommitter {
     return segmentEndNanos;
   }
 
-  /** Returns whether the last barrier's epoch is not committed yet. */
+  /** Returns whether the epoch of some barrier is not committed yet. */
   boolean isBarrierOpen() {
-    return barrierOpen;
+    return schedule.findOldestBarrier() != null;
   }
 
+  /** Returns whether all groups have reported the oldest open barrier. */
   boolean areReportsComplete() {
-    return barrierOpen && missingCount == 0;
+    return isBarrierOpen() && getOldestBarrier().getMissingCount() == 0;
+  }
+
+  private Barrier getOldestBarrier() {
+    return requireNonNull(schedule.findOldestBarrier());
   }
 
   /** Returns whether all splits have ended, and no barrier has been issued since. */
@@ -126,12 +133,38 @@ final class EpochCommitter {
   }
 
   /**
-   * Issues a barrier and returns true if one is due or {@code isUrgent}. Otherwise it schedules
-   * {@code onDue}.
+   * Issues the barriers that are due or may be planned ahead, and one if none is open and {@code
+   * isUrgent}. If none is open then, it schedules {@code onDue}.
    */
-  boolean tryIssueBarrier(BooleanSupplier isUrgent) {
-    checkState(!barrierOpen, "a barrier follows epoch %s, which is open", barrierEpoch);
+  void issueBarriers(BooleanSupplier isUrgent) {
     schedule.startIfNew();
+    if (!isBarrierOpen()) {
+      issueFirstBarrier(isUrgent);
+    }
+    while (isBarrierOpen() && BarrierSchedule.plansAhead(term, log) && schedule.canPlanAhead()) {
+      addBarrier(schedule.openBarrier(groups.countGroups()));
+    }
+  }
+
+  /** Opens at least the next epoch's barrier, for the groups of an earlier leader. */
+  void issueInheritedBarriers() {
+    if (BarrierSchedule.plansAhead(term, log)) {
+      inheritBarriers(schedule.getLastEpoch() + schedule.countInheritedBarriers());
+    }
+    issueBarriers(() -> true);
+  }
+
+  /** Opens the barriers through {@code epoch}, which a writer has from an earlier leader. */
+  void inheritBarriers(long epoch) {
+    if (term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_6)
+        && epoch < log.getNextEpoch().value() + BarrierSchedule.MAX_OPEN_COUNT) {
+      while (schedule.getLastEpoch() < epoch) {
+        addBarrier(schedule.openInheritedBarrier());
+      }
+    }
+  }
+
+  private void issueFirstBarrier(BooleanSupplier isUrgent) {
     if (schedule.followInterval()) {
       cancelTimer();
     }
@@ -141,20 +174,49 @@ final class EpochCommitter {
         getNanosUntilDue() > MAX_LATE_SEGMENT_DELAY.toNanos() && hasLateSegments();
     if (waitNanos > 0 && !collectsLateSegments && !isUrgent.getAsBoolean()) {
       scheduleTimer(waitNanos);
-      return false;
+      return;
     }
-    cancelTimer();
-    segmentEndNanos = schedule.chooseSegmentEndNanos(groups.countGroups());
-    schedule.recordBarrier(segmentEndNanos);
-    timer.recordBarrier(segmentEndNanos);
-    barrierEpoch = log.getNextEpoch().value();
-    barrierOpen = true;
-    finalBarrierIssued |= groups.haveSplitsEnded();
-    // The input ends only in an epoch with all groups.
-    waitsForAllGroups = collectsLateSegments || groups.haveSplitsEnded();
-    waitEndNanos = OptionalLong.empty();
-    missingCount = groups.countGroups();
-    return true;
+    addBarrier(schedule.openBarrier(groups.countGroups()));
+    if (collectsLateSegments) {
+      getOldestBarrier().requireAllGroups();
+    }
+  }
+
+  private void addBarrier(Barrier barrier) {
+    if (barrier.equals(getOldestBarrier())) {
+      cancelTimer();
+    }
+    barrierEpoch = barrier.getEpoch();
+    segmentEndNanos = barrier.getSegmentEndNanos();
+    barrier.setMissingCount(groups.countGroups());
+    if (groups.haveSplitsEnded()) {
+      finalBarrierIssued = true;
+      // The input ends only in an epoch with all groups.
+      barrier.requireAllGroups();
+    }
+    onBarrier.accept(barrier);
+  }
+
+  /** Adds the barriers of {@code group}, and which of its reports are missing, to a response. */
+  void describeBarriers(WriterGroup group, PollWriterResponse.Builder response) {
+    long lastEpoch = group.limitBarrier(barrierEpoch);
+    int missingCount = 0;
+    for (Barrier barrier : schedule.listOpenBarriers()) {
+      if (barrier.getEpoch() < lastEpoch) {
+        response.addEarlierBarrierDelaysUs(computeDelayMicros(barrier.getSegmentEndNanos()));
+        missingCount += group.hasReported(barrier.getEpoch()) ? 0 : 1;
+      }
+    }
+    response
+        .setBarrierEpoch(lastEpoch)
+        .setNeedsReport(!group.hasReported(lastEpoch))
+        .setEarlierMissingReportCount(missingCount)
+        .setBarrierDelayUs(computeDelayMicros(segmentEndNanos))
+        .setNextBarrierInMs(Math.max(0, TimeUnit.NANOSECONDS.toMillis(getNanosUntilDue())));
+  }
+
+  private long computeDelayMicros(long timeNanos) {
+    return Math.max(0, Math.ceilDiv(timeNanos - term.getLoop().getNanoTime(), 1_000));
   }
 
   private boolean hasLateSegments() {
@@ -162,48 +224,65 @@ final class EpochCommitter {
         && groups.listGroups().stream().anyMatch(group -> !group.listFinishedSegments(0).isEmpty());
   }
 
-  /** Records that {@code group} has just reported the last barrier. */
-  void recordReport(WriterGroup group) {
-    if (!barrierOpen) {
-      return;
-    }
-    missingCount--;
-    timer.recordReport(group.getNodeId());
-    if (log.getSpec().hasMaxBarrierWaitMs()
-        && !waitsForAllGroups
-        && waitEndNanos.isEmpty()
-        && 2 * missingCount <= groups.countGroups()) {
-      long waitNanos = TimeUnit.MILLISECONDS.toNanos(log.getSpec().getMaxBarrierWaitMs());
-      waitEndNanos = OptionalLong.of(term.getLoop().getNanoTime() + waitNanos);
-      scheduleTimer(waitNanos);
+  /** Records that {@code group} has just finished its segment of {@code epoch}. */
+  void recordReport(WriterGroup group, long epoch) {
+    long nowNanos = term.getLoop().getNanoTime();
+    for (Barrier barrier : schedule.listOpenBarriers()) {
+      if (barrier.getEpoch() == epoch) {
+        barrier.recordReport(group.getNodeId(), nowNanos);
+        if (log.getSpec().hasMaxBarrierWaitMs()
+            && 2 * barrier.getMissingCount() <= groups.countGroups()) {
+          barrier.limitWait(
+              nowNanos + TimeUnit.MILLISECONDS.toNanos(log.getSpec().getMaxBarrierWaitMs()));
+          scheduleWaitEnd();
+        }
+      }
     }
   }
 
-  /** Follows a change of the groups. Without a live one, the open barrier becomes due again. */
+  private void scheduleWaitEnd() {
+    if (isBarrierOpen() && !hasWaitEnded()) {
+      getOldestBarrier()
+          .findWaitEndNanos()
+          .ifPresent(nanos -> scheduleTimer(Math.max(0, nanos - term.getLoop().getNanoTime())));
+    }
+  }
+
+  private boolean hasWaitEnded() {
+    OptionalLong endNanos = getOldestBarrier().findWaitEndNanos();
+    return endNanos.isPresent() && term.getLoop().getNanoTime() >= endNanos.getAsLong();
+  }
+
+  /** Returns whether the oldest open epoch has the reports that it waits for. */
+  private boolean isEpochDue() {
+    return isBarrierOpen() && (areReportsComplete() || hasWaitEnded());
+  }
+
+  /** Follows a change of the groups. Without a live one, the open barriers become due again. */
   void followGroups() {
     finalBarrierIssued = false;
     fragmentedBlobIds.keySet().removeIf(WriterGroup::isFenced);
-    missingCount =
-        (int)
-            groups.listGroups().stream().filter(group -> !group.hasReported(barrierEpoch)).count();
+    for (Barrier barrier : schedule.listOpenBarriers()) {
+      barrier.setMissingCount(
+          (int)
+              groups.listGroups().stream()
+                  .filter(group -> !group.hasReported(barrier.getEpoch()))
+                  .count());
+    }
     if (!groups.hasLiveGroup()) {
       cancelTimer();
-      if (barrierOpen) {
-        schedule.recordAbort();
-      }
-      barrierOpen = false;
+      schedule.abortBarriers();
       barrierEpoch = 0;
     }
   }
 
   /**
-   * Returns the segments of the open epoch, or nothing while it has to wait for a report or for the
-   * confirmation of a replica. A group whose replicas have lost a segment fails.
+   * Returns the segments of the oldest open epoch, or nothing while it has to wait for a report or
+   * for the confirmation of a replica. A group whose replicas have lost a segment fails.
    */
   List<Contribution> collectEpoch() {
-    boolean hasWaitEnded =
-        waitEndNanos.isPresent() && term.getLoop().getNanoTime() >= waitEndNanos.getAsLong();
-    if (!areReportsComplete() && !hasWaitEnded) {
+    if (!isEpochDue()) {
+      scheduleWaitEnd();
       return List.of();
     }
     List<Contribution> epoch = new ArrayList<>();
@@ -214,11 +293,11 @@ final class EpochCommitter {
       }
     }
     long punctualCount = epoch.stream().filter(this::isPunctual).count();
-    return punctualCount >= (hasWaitEnded ? 1 : groups.countGroups()) ? epoch : List.of();
+    return punctualCount >= (hasWaitEnded() ? 1 : groups.countGroups()) ? epoch : List.of();
   }
 
   private boolean isPunctual(Contribution contribution) {
-    return contribution.segments().getLast().getNumber() == barrierEpoch;
+    return contribution.segments().getLast().getNumber() == getOldestBarrier().getEpoch();
   }
 
   private List<WriterGroup.Segment> listConfirmedSegments(WriterGroup group) {
@@ -226,8 +305,9 @@ final class EpochCommitter {
       return group.listFinishedSegments(0).stream()
           .takeWhile(
               segment ->
-                  extents.areConfirmed(
-                      segment.listExtents(), segment.startVerification(term.getActiveNanos())))
+                  segment.getNumber() <= getOldestBarrier().getEpoch()
+                      && extents.areConfirmed(
+                          segment.listExtents(), segment.startVerification(term.getActiveNanos())))
           .toList();
     } catch (RpcException loss) {
       group.recordFailure(loss.getError().getMessage());
@@ -238,8 +318,7 @@ final class EpochCommitter {
   /** Replicates the result of {@link #collectEpoch}. */
   CompletableFuture<CommandResult> submitEpoch(List<Contribution> epoch) {
     cancelTimer();
-    // No report starts another wait.
-    waitsForAllGroups = true;
+    long epochNumber = getOldestBarrier().getEpoch();
     List<WriterGroup.Segment> segments =
         epoch.stream()
             .flatMap(contribution -> contribution.segments().stream())
@@ -252,10 +331,10 @@ final class EpochCommitter {
                     .setLogId(log.getId().toString())
                     .setKind(PhaseKind.CHECKPOINT)
                     .setGeneration(groups.getPlanGeneration())
-                    .setEpoch(barrierEpoch))
+                    .setEpoch(epochNumber))
             .setHasLateGroups(
                 epoch.size() < groups.countGroups()
-                    || segments.getFirst().getNumber() < barrierEpoch)
+                    || segments.getFirst().getNumber() < epochNumber)
             .setPreviousEpoch(log.getCommittedEpoch().value())
             .setDueAtMs(schedule.getOldestDueAtMillis())
             .setNextDueAtMs(schedule.getNextDueAtMillis());
@@ -271,21 +350,21 @@ final class EpochCommitter {
 
   /** Records that {@link #submitEpoch} has succeeded. */
   void recordCommit(List<Contribution> epoch) {
-    barrierOpen = false;
+    cancelTimer();
+    Barrier barrier = getOldestBarrier();
     for (Contribution contribution : epoch) {
       contribution.group().recordCommit(contribution.segments().getLast());
-      if (contribution.segments().getFirst().getNumber() < barrierEpoch) {
+      if (contribution.segments().getFirst().getNumber() < barrier.getEpoch()) {
         findFragmentedBlob(contribution);
       }
     }
-    incompleteEpochs.add(barrierEpoch);
+    incompleteEpochs.add(barrier.getEpoch());
     long coveredEpoch =
         groups.listGroups().stream().mapToLong(WriterGroup::findCoveredBarrier).min().orElseThrow();
     while (!incompleteEpochs.isEmpty() && incompleteEpochs.element() <= coveredEpoch) {
       completions.recordCompletion(incompleteEpochs.remove());
     }
-    timer.recordCommit(term.getActorCounts().writingJobCount());
-    schedule.alignNextBarrier();
+    timer.recordCommit(barrier, term.getActorCounts().writingJobCount());
     schedule.recordCheckpoint();
   }
 
@@ -303,8 +382,16 @@ final class EpochCommitter {
     return Optional.ofNullable(fragmentedBlobIds.get(group));
   }
 
-  /** Returns the time until the next barrier is due, which is not positive if it is. */
-  long getNanosUntilDue() {
+  /** Returns the time until the segments of the next epoch end, which is 0 if they have. */
+  long getNanosUntilBarrier() {
+    return Math.max(
+        0,
+        isBarrierOpen()
+            ? getOldestBarrier().getSegmentEndNanos() - term.getLoop().getNanoTime()
+            : getNanosUntilDue());
+  }
+
+  private long getNanosUntilDue() {
     return schedule.getNanosUntilDue();
   }
 

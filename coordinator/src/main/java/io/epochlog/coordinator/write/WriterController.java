@@ -12,6 +12,7 @@ import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PhaseReports;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
+import io.epochlog.coordinator.write.checkpoint.Barrier;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
@@ -28,8 +29,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -39,8 +38,8 @@ import java.util.function.Consumer;
  * journal/decisions/writer-groups.md.
  *
  * <p>A new leader adopts the groups that have a checkpoint. It opens the next checkpoint at once,
- * and each of them either ends its segment or repeats its report. See
- * journal/decisions/writer-adoption.md.
+ * and any later one that they have heard of. Each either ends its segments or repeats its reports.
+ * See journal/decisions/writer-adoption.md.
  */
 public final class WriterController implements WriteProtocol {
   /**
@@ -84,7 +83,13 @@ public final class WriterController implements WriteProtocol {
     placement = new GroupPlacement(term, log, groups, workers);
     committer =
         new EpochCommitter(
-            term, log, groups, blobs.getNodes(), backgroundCommands, this::advanceState);
+            term,
+            log,
+            groups,
+            blobs.getNodes(),
+            backgroundCommands,
+            this::recordBarrier,
+            this::advanceState);
     polls =
         new WriterPolls(
             term,
@@ -102,7 +107,7 @@ public final class WriterController implements WriteProtocol {
     if (groups.hasLiveGroup()) {
       failureDetector.recordNewPlan();
       polls.setCreditHolders(groups.listSessions());
-      issueBarrierWhenDue(() -> true);
+      committer.issueInheritedBarriers();
     }
   }
 
@@ -126,10 +131,11 @@ public final class WriterController implements WriteProtocol {
       replaceFencedGroups();
     } else if (!groups.isRunning()) {
       rescaleIfNeeded();
-    } else if (!committer.isBarrierOpen()) {
-      issueBarrierWhenDue(this::needsEarlyBarrier);
-    } else if (blobs.canSaveCheckpoints()) {
-      commitEpoch(committer.collectEpoch());
+    } else {
+      announceBarriers(() -> committer.issueBarriers(this::needsEarlyBarrier));
+      if (blobs.canSaveCheckpoints()) {
+        commitEpoch(committer.collectEpoch());
+      }
     }
   }
 
@@ -173,6 +179,7 @@ public final class WriterController implements WriteProtocol {
     polls.recordPoll(session, poll);
     groups.countSplits(previous, session.getLastPoll());
     failureDetector.recordPoll(group);
+    inheritBarriers(group, poll.getBarrierEpoch());
     boolean isFirstPoll = previous.getPollNumber() < 0;
     return polls.answerPoll(
         session,
@@ -203,22 +210,33 @@ public final class WriterController implements WriteProtocol {
     }
     boolean hadStarted = group.hasStarted();
     long finishedNumber = group.getFinishedSegmentNumber();
+    if (report.hasSegment()
+        && report.getPhase().getGeneration() == group.getGeneration()
+        && report.getWorker().equals(group.getWorker())) {
+      inheritBarriers(group, report.getPhase().getEpoch());
+    }
     ReportResult result = group.recordReport(report, committer.getBarrierEpoch());
-    group
-        .listFinishedSegments(finishedNumber)
-        .forEach(segment -> failureDetector.recordSegment(group, segment));
+    for (WriterGroup.Segment segment : group.listFinishedSegments(finishedNumber)) {
+      failureDetector.recordSegment(group, segment);
+      committer.recordReport(group, segment.getNumber());
+    }
     if (group.findFailureCause().isPresent()) {
       advanceState();
     } else if (!hadStarted && group.hasStarted()) {
       recordStart(group);
     } else if (group.getFinishedSegmentNumber() > finishedNumber
-        && group.hasReported(committer.getBarrierEpoch())) {
-      committer.recordReport(group);
-      if (committer.areReportsComplete() || !committer.isBarrierOpen()) {
-        advanceState();
-      }
+        && !isCommandPending
+        && (committer.areReportsComplete() || !committer.isBarrierOpen())) {
+      advanceState();
     }
     return result;
+  }
+
+  /** An adopted writer may know barriers that only an earlier leader has issued. */
+  private void inheritBarriers(WriterGroup group, long epoch) {
+    if (group.getAssignment().getAdopted() && epoch > committer.getBarrierEpoch()) {
+      announceBarriers(() -> committer.inheritBarriers(epoch));
+    }
   }
 
   private void recordStart(WriterGroup group) {
@@ -240,14 +258,7 @@ public final class WriterController implements WriteProtocol {
 
   @Override
   public long getNanosUntilBarrier() {
-    if (!groups.isRunning()) {
-      return Long.MAX_VALUE;
-    }
-    return Math.max(
-        0,
-        committer.isBarrierOpen()
-            ? committer.getSegmentEndNanos() - term.getLoop().getNanoTime()
-            : committer.getNanosUntilDue());
+    return groups.isRunning() ? committer.getNanosUntilBarrier() : Long.MAX_VALUE;
   }
 
   @Override
@@ -277,7 +288,9 @@ public final class WriterController implements WriteProtocol {
       if (!group.isFenced()) {
         status.addAllWaitingFor(
             PhaseReports.describeMissingActors(
-                group.findOpenPhase(committer.getBarrierEpoch()), "writer"));
+                group.findOpenPhase(
+                    Math.min(committer.getBarrierEpoch(), log.getNextEpoch().value())),
+                "writer"));
         group.getSession().describeWriter(status);
       }
     }
@@ -389,11 +402,17 @@ public final class WriterController implements WriteProtocol {
         });
   }
 
-  private void issueBarrierWhenDue(BooleanSupplier isUrgent) {
-    if (committer.tryIssueBarrier(isUrgent)) {
-      failureDetector.recordBarrier(committer.getBarrierEpoch(), committer.getSegmentEndNanos());
+  /** Answers the polls once, however many barriers {@code issueBarriers} opens. */
+  private void announceBarriers(Runnable issueBarriers) {
+    long previousEpoch = committer.getBarrierEpoch();
+    issueBarriers.run();
+    if (committer.getBarrierEpoch() > previousEpoch) {
       polls.releaseAll();
     }
+  }
+
+  private void recordBarrier(Barrier barrier) {
+    failureDetector.recordBarrier(barrier.getEpoch(), barrier.getSegmentEndNanos());
   }
 
   /**
@@ -476,17 +495,10 @@ public final class WriterController implements WriteProtocol {
     @Override
     public void completeResponse(WriterSession session, PollWriterResponse.Builder response) {
       WriterGroup group = getGroup(session.getId());
-      long barrierEpoch = group.limitBarrier(committer.getBarrierEpoch());
-      long barrierDelayNanos = committer.getSegmentEndNanos() - term.getLoop().getNanoTime();
+      committer.describeBarriers(group, response);
       committer.findBlobToEnd(group).ifPresent(response::addDegradedBlobIds);
-      response
-          .setBarrierEpoch(barrierEpoch)
-          .setNeedsReport(!group.hasReported(barrierEpoch))
-          .setBarrierDelayUs(Math.max(0, Math.ceilDiv(barrierDelayNanos, 1_000)))
-          .setNextBarrierInMs(
-              Math.max(0, TimeUnit.NANOSECONDS.toMillis(committer.getNanosUntilDue())))
-          .setRowsPerSecond(
-              log.getSpec().getSource().getRowsPerSecond() * groups.getSourceShare(session));
+      response.setRowsPerSecond(
+          log.getSpec().getSource().getRowsPerSecond() * groups.getSourceShare(session));
     }
   }
 }

@@ -58,7 +58,7 @@ final class WriterGroups {
   /**
    * Continues the groups of an earlier leader. Only a checkpoint proves that a group has started,
    * so those above {@code checkpointGeneration} are fenced. So are the late ones, because a writer
-   * keeps only its last report.
+   * keeps only the reports of open barriers.
    */
   void adoptGroups(long checkpointGeneration) {
     followPlan(PhaseKind.RECOVERY, /* isAdoption= */ true);

@@ -19,7 +19,9 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides how long a call may wait for the worker's next checkpoint report. It learns the barriers'
  * times from the writers' polls. No call waits unless a report is expected, and none waits longer
- * than until that report is late. Times are nanoseconds since the policy's creation.
+ * than until that report is late. Where barriers are planned ahead, no commit needs a routine call
+ * in time, so it waits as long as the leader allows. Times are nanoseconds since the policy's
+ * creation.
  */
 final class CallDelayPolicy {
   /** From its barrier. Most reports take under half of this. */
@@ -35,6 +37,7 @@ final class CallDelayPolicy {
     /** The generations whose last poll announced a barrier, and that have not polled since. */
     final Set<Long> announcedGenerations = new HashSet<>();
 
+    boolean plannedAhead;
     long reportedEpoch;
     long reportDeadlineNanos = NONE;
 
@@ -44,6 +47,11 @@ final class CallDelayPolicy {
 
   private final Map<String, Barriers> barriersByLogId = new HashMap<>();
   private final TreeMultiset<Long> reportDeadlinesNanos = TreeMultiset.create();
+
+  /** For each sink, the first epoch of its polls that wait for the next exchange. */
+  private final Map<String, Long> waitingEpochsBySinkId = new HashMap<>();
+
+  private int plannedAheadCount;
   private PollAssignmentsRequest lastHeartbeat = PollAssignmentsRequest.getDefaultInstance();
   private long maxDelayNanos;
   private long lastExchangeNanos;
@@ -54,6 +62,7 @@ final class CallDelayPolicy {
 
   void recordExchange(long nowNanos) {
     lastExchangeNanos = nowNanos;
+    waitingEpochsBySinkId.clear();
   }
 
   /** Records a new call, and returns the time by which it must be sent. */
@@ -64,11 +73,11 @@ final class CallDelayPolicy {
     }
     long deadlineNanos =
         switch (request.getBodyCase()) {
-          case POLL_WRITER -> limitDeadline(recordWriterPoll(request.getPollWriter()), nowNanos);
-          case POLL_LOG -> findCommitBound(request.getPollLog());
+          case POLL_WRITER -> recordWriterPoll(request.getPollWriter(), nowNanos);
+          case POLL_LOG -> recordLogPoll(request.getPollLog(), nowNanos);
           case POLL_ASSIGNMENTS ->
               recordHeartbeat(request.getPollAssignments())
-                  ? limitDeadline(findNextReport(nowNanos), lastExchangeNanos + EXTRA_SILENCE_NANOS)
+                  ? findHeartbeatDeadline(nowNanos)
                   : NONE;
           case REPORT_SINK_TASKS ->
               request.getReportSinkTasks().getSinkTasksList().stream()
@@ -89,10 +98,12 @@ final class CallDelayPolicy {
     Barriers barriers = barriersByLogId.computeIfAbsent(logId, id -> new Barriers());
     if (!response.hasPollWriter()) {
       setReportDeadline(barriers, NONE);
+      setPlannedAhead(barriers, false);
       barriersByLogId.remove(logId);
       return;
     }
     PollWriterResponse poll = response.getPollWriter();
+    setPlannedAhead(barriers, poll.getEarlierBarrierDelaysUsCount() > 0);
     barriers.nextReportDeadlineNanos =
         nowNanos + TimeUnit.MILLISECONDS.toNanos(poll.getNextBarrierInMs()) + MAX_REPORT_NANOS;
     if (poll.getBarrierEpoch() > request.getPollWriter().getBarrierEpoch()) {
@@ -109,6 +120,7 @@ final class CallDelayPolicy {
   void clearBarriers() {
     barriersByLogId.clear();
     reportDeadlinesNanos.clear();
+    plannedAheadCount = 0;
   }
 
   private void recordReport(PhaseId phase) {
@@ -119,15 +131,29 @@ final class CallDelayPolicy {
     }
   }
 
-  /** The leader announces no barrier before it has the report of the last one. */
-  private long recordWriterPoll(PollWriterRequest poll) {
+  /** The writer needs no further barrier before it has reported the announced ones. */
+  private long recordWriterPoll(PollWriterRequest poll, long nowNanos) {
     Barriers barriers = barriersByLogId.get(poll.getWriter().getLogId());
-    return barriers != null
-            && barriers.announcedGenerations.remove(poll.getWriter().getGeneration())
-            && barriers.reportedEpoch < poll.getBarrierEpoch()
-            && !poll.getBackpressured()
-        ? barriers.reportDeadlineNanos
-        : NONE;
+    if (barriers == null
+        || !barriers.announcedGenerations.remove(poll.getWriter().getGeneration())
+        || barriers.reportedEpoch >= poll.getBarrierEpoch()
+        || poll.getBackpressured()) {
+      return NONE;
+    }
+    return barriers.plannedAhead
+        ? nowNanos + maxDelayNanos
+        : limitDeadline(barriers.reportDeadlineNanos, nowNanos);
+  }
+
+  /** A poll two epochs past a waiting one shows that the latter is for the next commit. */
+  private long recordLogPoll(PollLogRequest poll, long nowNanos) {
+    if (!poll.getAhead()) {
+      return findCommitBound(poll);
+    }
+    long waitingEpoch =
+        waitingEpochsBySinkId.merge(
+            poll.getSinkTask().getSinkId(), poll.getAfterEpoch(), Math::min);
+    return poll.getAfterEpoch() - waitingEpoch < 2 ? findNextReport(nowNanos) : NONE;
   }
 
   /**
@@ -136,7 +162,9 @@ final class CallDelayPolicy {
    */
   private long findCommitBound(PollLogRequest poll) {
     Barriers barriers = barriersByLogId.get(poll.getSinkTask().getLogId());
-    return barriers != null && barriers.reportedEpoch == poll.getAfterEpoch()
+    return barriers != null
+            && !barriers.plannedAhead
+            && barriers.reportedEpoch == poll.getAfterEpoch()
         ? barriers.reportDeadlineNanos
         : NONE;
   }
@@ -157,7 +185,17 @@ final class CallDelayPolicy {
             || report.getState() == SinkTaskState.SINK_TASK_RETRYING);
   }
 
+  private long findHeartbeatDeadline(long nowNanos) {
+    long startNanos = lastExchangeNanos + EXTRA_SILENCE_NANOS;
+    return plannedAheadCount > 0
+        ? Math.min(nowNanos, startNanos) + maxDelayNanos
+        : limitDeadline(findNextReport(nowNanos), startNanos);
+  }
+
   private long findNextReport(long nowNanos) {
+    if (plannedAheadCount > 0) {
+      return nowNanos + maxDelayNanos;
+    }
     Long deadlineNanos = reportDeadlinesNanos.elementSet().ceiling(nowNanos);
     return deadlineNanos == null ? NONE : limitDeadline(deadlineNanos, nowNanos);
   }
@@ -165,6 +203,11 @@ final class CallDelayPolicy {
   /** A call that cannot wait until the report gains nothing from a shorter wait. */
   private long limitDeadline(long deadlineNanos, long nowNanos) {
     return deadlineNanos - nowNanos <= maxDelayNanos ? deadlineNanos : NONE;
+  }
+
+  private void setPlannedAhead(Barriers barriers, boolean plannedAhead) {
+    plannedAheadCount += Boolean.compare(plannedAhead, barriers.plannedAhead);
+    barriers.plannedAhead = plannedAhead;
   }
 
   private void setReportDeadline(Barriers barriers, long deadlineNanos) {

@@ -1,5 +1,6 @@
 package io.epochlog.rpc.exchange;
 
+import com.google.common.collect.Lists;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.Reply;
@@ -10,6 +11,7 @@ import io.epochlog.rpc.proto.ExchangeAnswer;
 import io.epochlog.rpc.proto.ExchangeCall;
 import io.epochlog.rpc.proto.ExchangeRequest;
 import io.epochlog.rpc.proto.ExchangeResponse;
+import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -54,6 +56,9 @@ public final class ExchangeServer implements RequestHandler {
 
   /** Far more than the time between a live worker's heartbeats. */
   private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Two more reports, which force a reply, fit into this time at an interval of 100 ms. */
+  private static final long MIN_PLANNED_MICROS = 150_000;
 
   private record Answer(long callId, Response response, long createdNanos) {}
 
@@ -156,12 +161,28 @@ public final class ExchangeServer implements RequestHandler {
       return response;
     }
     PollWriterResponse poll = response.getPollWriter();
+    Iterable<Long> earlierDelaysMicros =
+        Lists.transform(
+            poll.getEarlierBarrierDelaysUsList(), micros -> Math.max(0, micros - ageNanos / 1_000));
     return response.toBuilder()
         .setPollWriter(
             poll.toBuilder()
+                .clearEarlierBarrierDelaysUs()
+                .addAllEarlierBarrierDelaysUs(earlierDelaysMicros)
                 .setBarrierDelayUs(Math.max(0, poll.getBarrierDelayUs() - ageNanos / 1_000))
                 .setNextBarrierInMs(Math.max(0, poll.getNextBarrierInMs() - ageNanos / 1_000_000)))
         .build();
+  }
+
+  /** Returns whether the caller of {@code poll} has a distant barrier even without this answer. */
+  private static boolean hasPlannedBarriers(PollWriterRequest poll, PollWriterResponse response) {
+    long index =
+        poll.getBarrierEpoch()
+            - (response.getBarrierEpoch() - response.getEarlierBarrierDelaysUsCount());
+    return !poll.getBackpressured()
+        && index >= 0
+        && index < response.getEarlierBarrierDelaysUsCount()
+        && response.getEarlierBarrierDelaysUs((int) index) >= MIN_PLANNED_MICROS;
   }
 
   /** The exchanges of one worker since it last had to repeat its calls. */
@@ -222,6 +243,8 @@ public final class ExchangeServer implements RequestHandler {
       } catch (RuntimeException failure) {
         answer = CompletableFuture.failedFuture(failure);
       }
+      // Such a poll has waited for a report while a commit planned one more barrier.
+      boolean isWriterPollAnswered = request.hasPollWriter() && answer.isDone() && nextSequence > 1;
       answer.whenComplete(
           (reply, failure) -> {
             if (request.hasPollAssignments()) {
@@ -229,7 +252,13 @@ public final class ExchangeServer implements RequestHandler {
                   failure == null ? request.getPollAssignments().getWorker().getNodeId() : "";
             }
             if (failure == null) {
-              addAnswer(call.getCallId(), reply.response(), mayDelayAnswer);
+              addAnswer(
+                  call.getCallId(),
+                  reply.response(),
+                  mayDelayAnswer
+                      || (isWriterPollAnswered
+                          && hasPlannedBarriers(
+                              request.getPollWriter(), reply.response().getPollWriter())));
             } else {
               addFailure(call, failure);
             }

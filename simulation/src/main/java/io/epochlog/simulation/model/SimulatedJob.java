@@ -107,7 +107,8 @@ public final class SimulatedJob {
             .setName(name)
             .setParallelism(draws.drawInt(1, MAX_PARALLELISM))
             .setVnodeCount(vnodeCount)
-            .setCheckpointIntervalMs(draws.drawMagnitude(150, 1000))
+            .setCheckpointIntervalMs(
+                world.chooseCheckpointIntervalMillis(draws.drawMagnitude(150, 1000)))
             .setBacklogCapBytes(drawBacklogCap())
             .setRetentionMs(draws.drawChance(0.2) ? 0 : draws.drawMagnitude(200, 10_000));
     world.findMaxBarrierWait().ifPresent(wait -> spec.setMaxBarrierWaitMs(wait.toMillis()));

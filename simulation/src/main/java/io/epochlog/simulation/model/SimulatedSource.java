@@ -72,7 +72,9 @@ public final class SimulatedSource {
 
   /** Returns the number of a split's rows that precede {@code offset}. */
   public int countRowsBefore(ByteString offset) {
-    return offset.isEmpty() ? 0 : rows.get(parseOffset(offset)).position() + 1;
+    return offset.isEmpty() || parseOffset(offset) < 0
+        ? 0
+        : rows.get(parseOffset(offset)).position() + 1;
   }
 
   /** Gives every later row the same size. */

@@ -33,6 +33,7 @@ public final class World {
   private boolean hasOrderBarriers;
   private boolean hasKeyedSinks;
   private @Nullable Duration maxBarrierWait;
+  private @Nullable Duration checkpointInterval;
 
   /** Creates a world without nodes or jobs. */
   public World(long seed) {
@@ -145,6 +146,15 @@ public final class World {
   /** Gives every later job this {@code max_barrier_wait}. */
   public void setMaxBarrierWait(Duration wait) {
     maxBarrierWait = wait;
+  }
+
+  /** Gives every later job this interval, in place of its scenario's usual one. */
+  public void setCheckpointInterval(Duration interval) {
+    checkpointInterval = interval;
+  }
+
+  public long chooseCheckpointIntervalMillis(long usualMillis) {
+    return checkpointInterval == null ? usualMillis : checkpointInterval.toMillis();
   }
 
   public Optional<Duration> findMaxBarrierWait() {

@@ -6,6 +6,8 @@ import io.epochlog.client.writer.SegmentWriter;
 import io.epochlog.client.writer.WriterContext;
 import io.epochlog.client.writer.WriterPlan;
 import io.epochlog.core.runtime.GuardedLoop;
+import io.epochlog.rpc.AnsweredReports;
+import io.epochlog.rpc.BarrierTimer;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.WriterPositionTracker;
 import io.epochlog.rpc.proto.AddSplitsRequest;
@@ -75,19 +77,13 @@ final class BarrierWriter implements AutoCloseable {
   private final GuardedLoop loop;
   private final SegmentWriter segments;
   private final WriterPositionTracker position;
+  private final BarrierTimer barriers;
+  private final AnsweredReports answeredReports = new AnsweredReports();
   private final EarlyFlushTimer earlyFlush;
   private final SegmentSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
   private @Nullable InputStatus sentStatus;
 
-  /**
-   * The report of the last barrier, once it is answered. An answer is not a commit, and the next
-   * leader may need it.
-   */
-  private ReportPhaseRequest.@Nullable Builder answeredReport;
-
-  private long announcedEpoch;
-  private long barrierEpoch;
   private boolean saturated;
 
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
@@ -107,6 +103,7 @@ final class BarrierWriter implements AutoCloseable {
     segments = session.getSegments();
     loop = session.getLoop();
     Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());
+    barriers = new BarrierTimer(loop, phase.getEpoch(), this::startBarrier);
     earlyFlush = new EarlyFlushTimer(loop, interval, this::startEarlyFlush);
     loop.execute(
         () ->
@@ -160,38 +157,26 @@ final class BarrierWriter implements AutoCloseable {
     }
   }
 
-  /** The next reply may come with the next barrier, which is too late for its early flush. */
-  private void scheduleBarrier(PollWriterResponse response) {
-    Duration delay = Duration.ofNanos(response.getBarrierDelayUs() * 1_000);
-    long nextBarrierNanos =
-        loop.getNanoTime() + Duration.ofMillis(response.getNextBarrierInMs()).toNanos();
-    loop.schedule(
-        delay,
-        () -> {
-          startBarrier();
-          announceBarrier(Duration.ofNanos(nextBarrierNanos - loop.getNanoTime()));
-        });
-  }
-
-  private void announceBarrier(Duration delay) {
+  private void announceBarrier() {
+    Duration delay = barriers.getNextBarrierDelay();
     earlyFlush.announceBarrier(delay);
     if (delay.isPositive()) {
       schedule.announceBarrier(loop.getNanoTime() + delay.toNanos());
     }
   }
 
-  private void startBarrier() {
+  private void startBarrier(long epoch) {
     schedule.startSegment(loop.getNanoTime());
-    barrierEpoch = announcedEpoch;
     earlyFlush.recordBarrier();
-    saturated = listener.handleBarrier(barrierEpoch);
+    saturated = listener.handleBarrier(epoch);
+    announceBarrier();
   }
 
   private void startEarlyFlush() {
-    long previousEpoch = barrierEpoch;
+    long previousEpoch = barriers.getStartedEpoch();
     Runnable onDurable =
         () -> {
-          if (barrierEpoch == previousEpoch) {
+          if (barriers.getStartedEpoch() == previousEpoch) {
             earlyFlush.finishFlush();
           }
         };
@@ -199,15 +184,17 @@ final class BarrierWriter implements AutoCloseable {
   }
 
   private void sendReport(ReportPhaseRequest.Builder report) {
+    sendReport(report.clearActors().addAllActors(assignment.getActorsList()).build());
+  }
+
+  private void sendReport(ReportPhaseRequest report) {
     session.callCoordinator(
-        Request.newBuilder()
-            .setReportPhase(report.clearActors().addAllActors(assignment.getActorsList()))
-            .build(),
+        Request.newBuilder().setReportPhase(report).build(),
         response -> {
-          if (report.getPhase().getEpoch() == barrierEpoch && report.hasSegment()) {
+          if (report.getPhase().getEpoch() == barriers.getStartedEpoch() && report.hasSegment()) {
             schedule.finishSegment();
-            answeredReport = report;
           }
+          answeredReports.addReport(report);
           String reason = response.getReportPhase().getRejectionReason();
           if (!reason.isEmpty()) {
             PhaseId phase = report.getPhase();
@@ -232,7 +219,7 @@ final class BarrierWriter implements AutoCloseable {
       InputStatus input = listener.getInputStatus();
       sentStatus = input;
       String separator = poll.getError().isEmpty() || input.error().isEmpty() ? "" : "; ";
-      poll.setBarrierEpoch(announcedEpoch)
+      poll.setBarrierEpoch(barriers.getAnnouncedEpoch())
           .setError(input.error() + separator + poll.getError())
           .setStartStoredBytes(assignment.getStartStoredBytes())
           .setInputRejected(input.inputRejected())
@@ -242,24 +229,10 @@ final class BarrierWriter implements AutoCloseable {
 
     @Override
     public void handlePollResponse(PollWriterResponse response) {
-      if (response.getBarrierEpoch() > announcedEpoch) {
-        announcedEpoch = response.getBarrierEpoch();
-        if (response.getBarrierDelayUs() == 0) {
-          startBarrier();
-        } else {
-          scheduleBarrier(response);
-        }
-      }
-      if (response.getNeedsReport()
-          && answeredReport != null
-          && answeredReport.getPhase().getEpoch() == response.getBarrierEpoch()) {
-        sendReport(answeredReport);
-        answeredReport = null;
-      }
+      barriers.applyResponse(response);
+      answeredReports.takeMissingReports(response).forEach(BarrierWriter.this::sendReport);
       listener.setRowRate(response.getRowsPerSecond());
-      if (barrierEpoch == announcedEpoch) {
-        announceBarrier(Duration.ofMillis(response.getNextBarrierInMs()));
-      }
+      announceBarrier();
     }
 
     @Override

@@ -37,10 +37,7 @@ public final class CheckpointTimer {
   private final EventLoop loop;
   private final LogState log;
   private final List<Sample> samples = new ArrayList<>();
-  private final List<Long> reportNanos = new ArrayList<>();
   private long periodStartNanos;
-  private long segmentEndNanos;
-  private String lastNodeId = "";
 
   public CheckpointTimer(EventLoop loop, LogState log) {
     this.loop = loop;
@@ -48,26 +45,17 @@ public final class CheckpointTimer {
     periodStartNanos = loop.getNanoTime();
   }
 
-  public void recordBarrier(long newSegmentEndNanos) {
-    segmentEndNanos = newSegmentEndNanos;
-    reportNanos.clear();
-  }
-
-  public void recordReport(String nodeId) {
-    reportNanos.add(loop.getNanoTime() - segmentEndNanos);
-    lastNodeId = nodeId;
-  }
-
   /** One pause delays many jobs, so the least time that is logged grows with {@code jobCount}. */
-  public void recordCommit(int jobCount) {
+  public void recordCommit(Barrier barrier, int jobCount) {
+    List<Long> reportNanos = barrier.getReportDelaysNanos();
     long nowNanos = loop.getNanoTime();
     samples.add(
         new Sample(
             reportNanos.getFirst(),
             reportNanos.get(reportNanos.size() / 2),
             reportNanos.getLast(),
-            nowNanos - segmentEndNanos,
-            lastNodeId));
+            nowNanos - barrier.getSegmentEndNanos(),
+            barrier.getLastNodeId()));
     if (nowNanos - periodStartNanos < PERIOD_NANOS) {
       return;
     }
