@@ -54,11 +54,14 @@ report_suite() {
   wait "$pid" || result=FAILED
   printf '%-18s %s in %d s\n' "$name" "$result" $((SECONDS - start_seconds_by_pid[$pid]))
   unset "names_by_pid[$pid]"
-  if [[ $name == wall-clock ]]; then release_reserved_cores; fi
   if [[ $result == FAILED ]]; then
     failed_names+=("$name")
     grep -m 40 -A 3 -E '^\[(ERROR\]|WARNING\].*\.java)' "$LOG_DIRECTORY/$name.log" ||
       tail -n 40 "$LOG_DIRECTORY/$name.log"
+  fi
+  if [[ $name == wall-clock ]]; then
+    release_reserved_cores
+    start_suites_on_released_cores
   fi
 }
 
@@ -67,7 +70,10 @@ wait_for_running_count_below() {
   local pid
   while ((${#names_by_pid[@]} >= $1)); do
     sleep 0.2
-    for pid in "${!names_by_pid[@]}"; do kill -0 "$pid" 2>/dev/null || report_suite "$pid"; done
+    for pid in "${!names_by_pid[@]}"; do
+      # A report may wait for capacity, and so report other suites.
+      if [[ -v names_by_pid[$pid] ]] && ! kill -0 "$pid" 2>/dev/null; then report_suite "$pid"; fi
+    done
   done
 }
 
