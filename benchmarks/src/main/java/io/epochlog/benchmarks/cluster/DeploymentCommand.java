@@ -16,6 +16,7 @@ import io.epochlog.core.text.Quantities;
 import io.epochlog.jobs.common.Polling;
 import io.epochlog.rpc.config.ClusterConfig;
 import io.epochlog.rpc.proto.JobStatus;
+import io.epochlog.rpc.proto.UpdateJobRequest;
 import io.epochlog.testing.SchemaRegistryServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartitionInfo;
 import picocli.CommandLine;
@@ -46,6 +48,7 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 public final class DeploymentCommand {
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration FRESHNESS_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int WARM_UP_POLL_COUNT = 300;
 
   @Option(names = "--deployment", required = true)
@@ -178,6 +181,37 @@ public final class DeploymentCommand {
       recorder.recordMissingRows(System.currentTimeMillis());
     } finally {
       output.flush();
+    }
+  }
+
+  @Command(name = "source-backlog")
+  void recordSourceBacklog(@Parameters long startSeconds, @Parameters Duration pause)
+      throws IOException {
+    Deployment deployment = new Deployment(directory);
+    InputRows input = deployment.createTopic().rows();
+    try (AdminClient admin = createAdminClient()) {
+      Supplier<long[]> savedRowCounts =
+          () ->
+              input.sumBySplit(
+                  Longs.toArray(
+                      admin.getDetailedJobStatus(Deployment.JOB_NAME).getNextSequencesList()));
+      UpdateJobRequest.Builder update =
+          UpdateJobRequest.newBuilder().setJobName(Deployment.JOB_NAME);
+      admin.updateJob(update.setPaused(true).build());
+      Polling.sleepFor(pause);
+      long[] startRowCounts = savedRowCounts.get();
+      long resumeMillis = System.currentTimeMillis();
+      DrainRecorder recorder =
+          new DrainRecorder(
+              deployment.createSource(startSeconds).getSchedule(), resumeMillis, startRowCounts);
+      admin.updateJob(update.setPaused(false).build());
+      boolean isDrained = false;
+      while (!isDrained && System.currentTimeMillis() - resumeMillis < ADMIN_TIMEOUT.toMillis()) {
+        Polling.sleepFor(DRAIN_POLL_INTERVAL);
+        long[] rowCounts = savedRowCounts.get();
+        isDrained = recorder.recordRows(System.currentTimeMillis(), rowCounts);
+      }
+      printJson(recorder.describeDrain());
     }
   }
 
