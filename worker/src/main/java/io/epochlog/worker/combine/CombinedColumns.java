@@ -1,10 +1,10 @@
 package io.epochlog.worker.combine;
 
-import io.epochlog.core.schema.ColumnType;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.schema.ColumnType;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.epochlog.connector.sql;
 
-import io.epochlog.client.connector.Statistic;
 import static java.util.Objects.requireNonNull;
 
 import io.epochlog.client.connector.Aggregation;
@@ -9,6 +8,7 @@ import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.connector.Statistic;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;

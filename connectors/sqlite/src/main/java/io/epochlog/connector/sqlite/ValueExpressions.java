@@ -1,6 +1,7 @@
 package io.epochlog.connector.sqlite;
 
 import static java.util.stream.Collectors.joining;
+
 import io.epochlog.connector.sql.ColumnMapping;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.WriteMode;
