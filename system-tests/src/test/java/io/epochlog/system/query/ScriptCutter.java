@@ -10,16 +10,18 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * A loopback proxy of a Valkey server that closes each connection at its second commit script. It
- * loses that script and its reply in turn.
+ * A loopback proxy of a Valkey server that closes each connection at its second commit. It loses
+ * that command and its reply in turn.
  */
 final class ScriptCutter implements AutoCloseable {
-  /** The argument that only a commit script has. */
+  /** The argument that only a commit script outside a transaction has. */
   private static final List<String> MODE_ARGUMENTS =
       List.of("COMMIT_ALL_PARTS", "COMMIT_FIRST_PART");
 
@@ -68,9 +70,16 @@ final class ScriptCutter implements AutoCloseable {
       server.setTcpNoDelay(true);
       Thread.startVirtualThread(() -> forwardReplies(server, client));
       InputStream input = new BufferedInputStream(client.getInputStream());
-      for (int scriptCount = 0; ; ) {
+      List<String> previous = List.of();
+      for (int commitCount = 0; ; ) {
         ByteArrayOutputStream command = new ByteArrayOutputStream();
-        if (readCommand(input, command) && ++scriptCount == 2) {
+        List<String> arguments = readCommand(input, command);
+        boolean isCommit =
+            previous.contains("END_TRANSACTION")
+                || (arguments.contains("EVALSHA")
+                    && !Collections.disjoint(arguments, MODE_ARGUMENTS));
+        previous = arguments;
+        if (isCommit && ++commitCount == 2) {
           client.close();
           if (closedConnectionCount.incrementAndGet() % 2 == 0) {
             command.writeTo(server.getOutputStream());
@@ -92,19 +101,16 @@ final class ScriptCutter implements AutoCloseable {
     }
   }
 
-  /** Copies one array of strings, and returns whether it calls a commit script by its digest. */
-  private static boolean readCommand(InputStream input, ByteArrayOutputStream command)
+  /** Copies one array of strings, and returns them. */
+  private static List<String> readCommand(InputStream input, ByteArrayOutputStream command)
       throws IOException {
-    boolean isScript = false;
-    boolean hasMode = false;
+    List<String> arguments = new ArrayList<>();
     for (int remainingCount = readLength(input, command); remainingCount > 0; remainingCount--) {
       byte[] bytes = input.readNBytes(readLength(input, command) + "\r\n".length());
       command.writeBytes(bytes);
-      String argument = new String(bytes, ISO_8859_1).strip();
-      isScript |= argument.equals("EVALSHA");
-      hasMode |= MODE_ARGUMENTS.contains(argument);
+      arguments.add(new String(bytes, ISO_8859_1).strip());
     }
-    return isScript && hasMode;
+    return arguments;
   }
 
   private static int readLength(InputStream input, ByteArrayOutputStream command)

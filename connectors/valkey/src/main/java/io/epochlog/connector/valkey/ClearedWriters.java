@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -40,7 +39,6 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
   static ClearedWriters findClearedWriters(
       Jedis client,
       KeySpace keySpace,
-      SinkClaim claim,
       List<RecordedWriter> replayed,
       InputCheck inputCheck,
       Consumer<String> stepListener)
@@ -58,7 +56,7 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
     if (candidates.isEmpty() || readCountsKeys(client, remaining).isEmpty()) {
       return NONE;
     }
-    ListedTags tags = scanList(client, keySpace, claim, listTags(replayed), stepListener);
+    ListedTags tags = scanList(client, keySpace, listTags(replayed), stepListener);
     List<RecordedWriter> cleared = new ArrayList<>();
     for (RecordedWriter writer : candidates) {
       List<String> jobTags =
@@ -106,14 +104,10 @@ record ClearedWriters(List<RecordedWriter> writers, List<String> exclusiveCounts
   }
 
   private static ListedTags scanList(
-      Jedis client,
-      KeySpace keySpace,
-      SinkClaim claim,
-      List<String> tags,
-      Consumer<String> stepListener)
+      Jedis client, KeySpace keySpace, List<String> tags, Consumer<String> stepListener)
       throws SinkException {
     ListedTags found = new ListedTags(new HashSet<>(), new HashSet<>(), new HashSet<>());
-    KeyList list = KeyList.openForReads(client, keySpace, claim);
+    KeyList list = KeyList.openForReads(client, keySpace);
     for (ListEntry entry : list.scanEntries(client, stepListener)) {
       entry
           .fieldsByTag()

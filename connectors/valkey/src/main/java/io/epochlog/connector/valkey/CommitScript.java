@@ -9,7 +9,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -22,17 +22,20 @@ import redis.clients.jedis.resps.ScanResult;
 
 /**
  * Commits the changes of some vnodes: it locks their keys, reads them, merges the changes in the
- * worker, and has {@code commit.lua} write the results with the progress.
+ * worker, and writes the results with the progress, unless another client has changed a value
+ * since. That is cheapest in a {@link HashTransaction}. Otherwise {@code commit.lua} compares and
+ * writes.
  *
  * <p>The changes of one vnode can exceed the heap. Such a <i>large commit</i> locks all keys, and
  * stages the writes of all parts but the last in a hash, with the state of each key that a later
  * part may change again.
  */
 final class CommitScript {
-  /** What {@code commit.lua} does after its checks. */
+  /** What the script does after its checks. */
   private enum Mode {
     CHECK_READS,
     COMMIT_ALL_PARTS,
+    END_TRANSACTION,
 
     /** Keeps the lock, and leaves the other parts to {@link KeyLock#continueCommit}. */
     COMMIT_FIRST_PART
@@ -49,6 +52,12 @@ final class CommitScript {
   private static final Long COMMITTED = 1L;
   private static final Long REVOKED = -1L;
 
+  /**
+   * {@code WATCH} also reports a write to an application's own field of a hash. This many commits
+   * then compare only the sink's fields.
+   */
+  private static final int UNWATCHED_COMMIT_COUNT = 32;
+
   private final Jedis client;
   private final ValkeyOptions options;
   private final SinkClaim claim;
@@ -57,11 +66,16 @@ final class CommitScript {
   private final String token;
   private final List<byte[]> scriptKeys;
   private final byte[] stagingKey;
+  private final byte[] progressKey;
   private final KeyLock lock;
+  private final ListedKeyCache listedKeys;
+  private final int maxTransactionKeyCount;
   private @Nullable SharedState shared;
   private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
   private @Nullable RepeatedKeys repeatedKeys;
   private boolean isRetry;
+  private boolean isWatching;
+  private int unwatchedCommitCount;
   private long scriptCount;
   private int stagedPartCount;
 
@@ -71,19 +85,28 @@ final class CommitScript {
       SinkClaim claim,
       RowLayout layout,
       @Nullable ChangeFilter filter,
-      String token) {
+      String token,
+      ListedKeyCache listedKeys)
+      throws IOException {
     this.client = client;
     this.options = options;
     this.claim = claim;
     this.layout = layout;
     this.filter = filter;
     this.token = token;
+    this.listedKeys = listedKeys;
+    maxTransactionKeyCount = ServerChecks.readMaxTransactionKeyCount(client);
     KeySpace keySpace = options.keySpace();
     scriptKeys = CommitKeys.listKeys(keySpace, claim);
-    stagingKey =
-        (keySpace.formatProgressKey(claim.sinkId().toString()) + ":staged:" + token)
-            .getBytes(UTF_8);
+    progressKey = keySpace.formatProgressKey(claim.sinkId().toString()).getBytes(UTF_8);
+    stagingKey = Bytes.concat(progressKey, (":staged:" + token).getBytes(UTF_8));
     lock = new KeyLock(scriptKeys, token, keySpace.prefix());
+  }
+
+  /** Returns the number of changes at which a commit should take no further vnode. */
+  int getTargetChangeCount() {
+    // A quarter balances the fixed cost of a commit with a quadratic one of WATCH.
+    return isWatching ? maxTransactionKeyCount / 4 : Integer.MAX_VALUE;
   }
 
   /** Applies the remaining parts of every large commit on the prefix whose progress is stored. */
@@ -114,11 +137,15 @@ final class CommitScript {
         new CommandArguments(Protocol.Command.HSET)
             .add(stagingKey)
             .add("part:" + stagedPartCount)
-            .add(planner.getPart().packCommands());
+            .add(planner.getPart().packWithReads(!requireNonNull(shared).comparesReads()));
     for (Group group : planner.listGroups(repeated::mightRepeat)) {
       command.add(Bytes.concat(STAGED_STATE_PREFIX, group.key)).add(group.packState());
     }
     client.getConnection().executeCommand(command);
+    Script.CHECK_PART.runScript(
+        client,
+        scriptKeys,
+        Script.encodeStrings(List.of(token, Integer.toString(stagedPartCount))));
     return true;
   }
 
@@ -155,6 +182,9 @@ final class CommitScript {
   void abortCommit() {
     stagedPartCount = 0;
     lock.releaseLock(client);
+    if (isWatching) {
+      client.unwatch();
+    }
   }
 
   private boolean tryCommit(PartPlanner planner, Planning planning, List<EntryUpdate> updates)
@@ -171,9 +201,11 @@ final class CommitScript {
         isLarge && !requireNonNull(shared).comparesReads()
             ? Mode.COMMIT_FIRST_PART
             : Mode.COMMIT_ALL_PARTS;
-    if (!tryRunScript(mode, planner.getPart(), updates)) {
+    if (!tryRunScript(isWatching ? Mode.END_TRANSACTION : mode, planner.getPart(), updates)) {
       return false;
     }
+    requireNonNull(shared).keyList().recordCommit(planner.listGroups(), layout.tag());
+    unwatchedCommitCount = Math.max(0, unwatchedCommitCount - 1);
     scriptCount++;
     repeatedKeys = null;
     stagedPartCount = 0;
@@ -193,12 +225,13 @@ final class CommitScript {
           abortCommit();
           return false;
         }
-        readStagedStates(planner.listGroups(requireNonNull(repeatedKeys)::mightRepeat));
-        planner.sendReads(requireNonNull(shared)).handleReplies();
+        readStagedStates(planner);
+        addReads(new ReadBatch(client, planner.getPart()), planner, true).handleReplies();
       } else if (isLarge || !tryReadBehindRequest(planner)) {
         acquireLock();
-        planner.sendReads(requireNonNull(shared)).handleReplies();
+        addReads(new ReadBatch(client, planner.getPart()), planner, isLarge).handleReplies();
       }
+      listedKeys.recordReplacementCount(lock.getReplacementCount());
       planning.planWrites(requireNonNull(shared));
       return true;
     } catch (SinkException e) {
@@ -216,14 +249,34 @@ final class CommitScript {
     if (shared == null || lock.wasContended()) {
       return false;
     }
-    lock.sendRequest(client.getConnection());
-    return planner.sendReads(shared).handleRepliesIfGranted(this::isStateCurrent, lock);
+    ReadBatch batch = new ReadBatch(client, planner.getPart());
+    batch.requestLock(lock);
+    return addReads(batch, planner, false).handleRepliesIfGranted(this::isStateCurrent, lock);
+  }
+
+  private ReadBatch addReads(ReadBatch batch, PartPlanner planner, boolean isLarge) {
+    SharedState state = requireNonNull(shared);
+    List<Group> groups = planner.listGroups();
+    boolean wasWatching = isWatching;
+    // An upsert has no stored values with which to undo a write.
+    isWatching =
+        layout.isGrouped()
+            && !isLarge
+            && !state.comparesReads()
+            && unwatchedCommitCount == 0
+            && !groups.isEmpty()
+            && groups.size() <= maxTransactionKeyCount;
+    if (isWatching || wasWatching) {
+      batch.watchHashes(isWatching ? groups : List.of());
+    }
+    return planner.addReads(batch, state);
   }
 
   private void acquireLock() throws IOException {
     lock.acquireLock(client);
     while (!isStateCurrent()) {
-      shared = SharedState.readState(client, options, claim, layout, lock.getStateVersion());
+      shared =
+          SharedState.readState(client, options, claim, layout, listedKeys, lock.getStateVersion());
       lock.acquireLock(client);
     }
   }
@@ -232,7 +285,8 @@ final class CommitScript {
     return shared != null && shared.version().equals(lock.getStateVersion());
   }
 
-  private void readStagedStates(List<Group> groups) {
+  private void readStagedStates(PartPlanner planner) {
+    List<Group> groups = planner.listGroups(requireNonNull(repeatedKeys)::mightRepeat);
     byte[][] fields =
         groups.stream()
             .map(group -> Bytes.concat(STAGED_STATE_PREFIX, group.key))
@@ -240,7 +294,15 @@ final class CommitScript {
     List<byte[]> states = fields.length == 0 ? List.of() : client.hmget(stagingKey, fields);
     for (int index = 0; index < fields.length; index++) {
       if (states.get(index) != null) {
-        groups.get(index).restoreState(states.get(index));
+        Group group = groups.get(index);
+        group.restoreState(states.get(index));
+        if (layout.isGrouped()) {
+          planner
+              .getPart()
+              .requireStagedValues(
+                  new CommitPart.FieldValues(
+                      group.key, layout.fields(), Arrays.asList(group.values.clone())));
+        }
       }
     }
   }
@@ -263,14 +325,23 @@ final class CommitScript {
                     requireNonNull(shared).version(),
                     Integer.toString(stagedPartCount),
                     Long.toString(rowCount))));
-    Collections.addAll(arguments, MessagePack.packValues(progressFields), part.packCommands());
-    Object result = Script.COMMIT.runScript(client, scriptKeys, arguments);
-    if (result.equals(REVOKED)) {
+    arguments.add(MessagePack.packValues(progressFields));
+    Object result;
+    if (mode == Mode.END_TRANSACTION) {
+      result =
+          new HashTransaction(client, progressKey, token.getBytes(UTF_8), part)
+              .runTransaction(scriptKeys, arguments, lock.getErrorCount());
+      unwatchedCommitCount = result == null ? UNWATCHED_COMMIT_COUNT : 0;
+    } else {
+      arguments.add(part.packWithReads(mode == Mode.COMMIT_FIRST_PART));
+      result = Script.COMMIT.runScript(client, scriptKeys, arguments);
+    }
+    if (REVOKED.equals(result)) {
       lock.recordRevocation();
     }
-    if (!result.equals(COMMITTED)) {
+    if (!COMMITTED.equals(result)) {
       abortCommit();
     }
-    return result.equals(COMMITTED);
+    return COMMITTED.equals(result);
   }
 }

@@ -51,7 +51,7 @@ final class DeletionGuard {
     if (!layout.isGrouped()) {
       return List.of();
     }
-    if (assumesNewKeys && shared.keyList().isSoleWriter()) {
+    if (assumesNewKeys && shared.keyList().isCompact() && !shared.hasOtherWriters()) {
       for (Group group : groups) {
         if (group.isEmpty()) {
           group.storedEntry = ListEntry.NONE;
@@ -59,7 +59,7 @@ final class DeletionGuard {
         }
       }
     }
-    readEntries(groups, group -> !shared.keyList().isSoleWriter() || !layout.hasField(group));
+    readEntries(groups, group -> !layout.hasField(group) || !shared.keyList().isKnownListed(group));
     List<Group> suspects = new ArrayList<>();
     for (Group group : groups) {
       if (!group.isStaged
@@ -156,7 +156,7 @@ final class DeletionGuard {
         unread.add(group);
       }
     }
-    shared.keyList().readEntries(client, unread, shared.comparesReads() ? part : null);
+    shared.keyList().readEntries(client, unread, part);
   }
 
   /** Sets {@link Group#storedFieldNames}, and returns the groups that a user has released. */

@@ -2,12 +2,9 @@ package io.epochlog.connector.valkey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Lists;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.rpc.proto.JobRecord;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -30,69 +27,38 @@ import redis.clients.jedis.resps.ScanResult;
  */
 final class KeyList {
   private static final int TAG_LENGTH = 12;
-  private static final int DIGEST_BYTES = 10;
-
-  /** The tag of the sink that, with those it has replaced, wrote every key; or an empty string. */
-  private static final String SOLE_WRITER_FIELD = "sole_writer";
-
-  /** Bounds the scan that shows a new key space to be empty. */
-  private static final int MAX_SCAN_PAGE_COUNT = 1000;
 
   private final KeySpace keySpace;
-  private final List<byte[]> scriptKeys;
-  private final boolean isCompact;
-  private final boolean isSoleWriter;
-  private final MessageDigest sha256;
+  private final @Nullable DigestMap digests;
+  private final ListedKeyCache cache;
 
   /** Few entries differ, and neighbors are mostly equal. */
   private ListEntry lastEntry = ListEntry.NONE;
 
   private byte[] lastPackedEntry = lastEntry.packFields();
 
-  private KeyList(KeySpace keySpace, SinkClaim claim, boolean isCompact, boolean isSoleWriter) {
+  private KeyList(Jedis client, KeySpace keySpace, ListedKeyCache cache) {
     this.keySpace = keySpace;
-    scriptKeys = CommitKeys.listKeys(keySpace, claim);
-    this.isCompact = isCompact;
-    this.isSoleWriter = isSoleWriter;
-    try {
-      sha256 = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
-  static KeyList openForReads(Jedis client, KeySpace keySpace, SinkClaim claim) {
-    return new KeyList(
-        keySpace, claim, client.hexists(formatDigestsKey(keySpace), SOLE_WRITER_FIELD), false);
-  }
-
-  /**
-   * Creates the compact form if there is no list, and records that the claim's sink writes keys.
-   */
-  static KeyList openForCommits(
-      Jedis client, ValkeyOptions options, SinkClaim claim, boolean hasUnknownWriters) {
-    KeySpace keySpace = options.keySpace();
+    this.cache = cache;
     String digestsKey = formatDigestsKey(keySpace);
-    String tag = formatTag(claim.sinkId().toString());
+    digests =
+        client.hexists(digestsKey, DigestMap.BUCKET_COUNT_FIELD) ? new DigestMap(digestsKey) : null;
+  }
+
+  static KeyList openForReads(Jedis client, KeySpace keySpace) {
+    return new KeyList(client, keySpace, new ListedKeyCache());
+  }
+
+  /** Creates the compact form if there is no list. */
+  static KeyList openForCommits(Jedis client, ValkeyOptions options, ListedKeyCache cache) {
+    KeySpace keySpace = options.keySpace();
     if (options.hasLockingWorkers()
         && options.aggregation().isPresent()
-        && !client.hexists(digestsKey, SOLE_WRITER_FIELD)
         && client.hlen(formatListKey(keySpace)) == 0) {
-      boolean isSoleWriter =
-          !hasUnknownWriters && ServerChecks.isKnownEmpty(client, keySpace, MAX_SCAN_PAGE_COUNT);
-      client.hsetnx(digestsKey, SOLE_WRITER_FIELD, isSoleWriter ? tag : "");
+      client.hsetnx(formatDigestsKey(keySpace), DigestMap.BUCKET_COUNT_FIELD, "1");
     }
-    String soleTag = client.hget(digestsKey, SOLE_WRITER_FIELD);
-    boolean isSoleWriter =
-        !hasUnknownWriters
-            && options.aggregation().isPresent()
-            && (tag.equals(soleTag)
-                || listReplacedIds(claim).stream().anyMatch(id -> formatTag(id).equals(soleTag)));
-    String nextTag = isSoleWriter ? tag : "";
-    if (soleTag != null && !soleTag.equals(nextTag)) {
-      client.hset(digestsKey, SOLE_WRITER_FIELD, nextTag);
-    }
-    return new KeyList(keySpace, claim, soleTag != null, isSoleWriter);
+    cache.clearKeys();
+    return new KeyList(client, keySpace, cache);
   }
 
   static String formatDigestsKey(KeySpace keySpace) {
@@ -139,9 +105,25 @@ final class KeyList {
         formatReplayedKey(writer.getKeySpace()), formatTag(writer.record().getSinkId()), "");
   }
 
-  /** Returns whether every key that has one of the sink's fields is known to be listed. */
-  boolean isSoleWriter() {
-    return isSoleWriter;
+  /** Returns whether a commit script can verify that a key is not listed. */
+  boolean isCompact() {
+    return digests != null;
+  }
+
+  /** Returns true only if the key's entry names the sink. */
+  boolean isKnownListed(Group group) {
+    return cache.containsKey(group.key);
+  }
+
+  /** Remembers the entries that a commit has read or written. */
+  void recordCommit(List<Group> groups, String tag) {
+    for (Group group : groups) {
+      if (digests != null
+          && group.storedEntry != null
+          && group.storedEntry.fieldsByTag().containsKey(tag)) {
+        cache.addKey(group.key);
+      }
+    }
   }
 
   /**
@@ -151,17 +133,12 @@ final class KeyList {
    */
   void readEntries(Jedis client, List<Group> groups, @Nullable CommitPart dependentPart)
       throws SinkException {
-    if (!isCompact) {
+    if (digests == null) {
       ReadBatch batch = new ReadBatch(client, dependentPart);
       batch.readMetadata(formatListKey(keySpace), groups, this::assignEntry);
       batch.handleReplies();
-    } else if (!groups.isEmpty()) {
-      byte[] digests = MessagePack.packValues(Lists.transform(groups, this::computeDigest));
-      List<?> entries =
-          (List<?>) Script.READ_ENTRIES.runScript(client, scriptKeys, List.of(digests));
-      for (int index = 0; index < groups.size(); index++) {
-        assignEntry(groups.get(index), (byte[]) entries.get(index));
-      }
+    } else {
+      digests.readEntries(client, groups);
     }
   }
 
@@ -174,9 +151,11 @@ final class KeyList {
       lastEntry = entry;
       lastPackedEntry = entry.packFields();
     }
-    if (isCompact) {
+    if (digests != null) {
       part.setDigestEntry(
-          computeDigest(group), entry.isListed() ? lastPackedEntry : null, group.isAssumedUnlisted);
+          digests.computeDigest(group.key),
+          entry.isListed() ? lastPackedEntry : null,
+          group.isAssumedUnlisted);
     } else if (entry.isListed()) {
       part.setMetadata(formatListKey(keySpace), group.key, lastPackedEntry);
     } else {
@@ -190,21 +169,19 @@ final class KeyList {
     byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
     do {
       stepListener.accept("scanning the list of keys with the prefix " + keySpace.prefix());
-      List<?> values;
-      if (isCompact) {
-        List<?> page = (List<?>) Script.SCAN_ENTRIES.runScript(client, scriptKeys, List.of(cursor));
-        cursor = (byte[]) page.getFirst();
-        values = page.subList(1, page.size());
-      } else {
-        ScanResult<Map.Entry<byte[], byte[]>> page =
-            client.hscan(
-                formatListKey(keySpace).getBytes(UTF_8),
-                cursor,
-                new ScanParams().count(ServerChecks.SCAN_KEY_COUNT));
-        cursor = page.getCursorAsBytes();
-        values = Lists.transform(page.getResult(), Map.Entry::getValue);
+      ScanResult<Map.Entry<byte[], byte[]>> page =
+          client.hscan(
+              (digests == null ? formatListKey(keySpace) : formatDigestsKey(keySpace))
+                  .getBytes(UTF_8),
+              cursor,
+              new ScanParams().count(ServerChecks.SCAN_KEY_COUNT));
+      cursor = page.getCursorAsBytes();
+      for (Map.Entry<byte[], byte[]> field : page.getResult()) {
+        entries.addAll(
+            digests == null
+                ? Set.of(unpackEntry(field.getValue()))
+                : digests.listEntries(client, field));
       }
-      values.forEach(packed -> entries.add(unpackEntry((byte[]) packed)));
     } while (!Arrays.equals(cursor, ScanParams.SCAN_POINTER_START_BINARY));
     return entries;
   }
@@ -226,9 +203,5 @@ final class KeyList {
       lastPackedEntry = packed;
     }
     return lastEntry;
-  }
-
-  private byte[] computeDigest(Group group) {
-    return Arrays.copyOf(sha256.digest(group.key), DIGEST_BYTES);
   }
 }

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -30,7 +29,7 @@ final class KeyLock {
   private static final int LEASE_DECAY_COMMIT_COUNT = 64;
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(1).dividedBy(4);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(4);
-  private static final int FIRST_REQUEST_INDEX = 2;
+  private static final int FIRST_REQUEST_INDEX = 4;
 
   private final List<byte[]> scriptKeys;
   private final String token;
@@ -45,6 +44,8 @@ final class KeyLock {
   private boolean isBehindLargeCommit;
   private String stateVersion = "";
   private boolean hasReleasedKeys;
+  private long replacementCount;
+  private byte[] errorCount = {};
 
   KeyLock(List<byte[]> scriptKeys, String token, String keyPrefix) {
     this.scriptKeys = scriptKeys;
@@ -87,9 +88,19 @@ final class KeyLock {
     return hasReleasedKeys;
   }
 
-  /** Sends the request ahead of other commands. Its reply belongs to {@link #acceptReply}. */
-  void sendRequest(Connection connection) {
-    Script.LOCK.sendScript(connection, scriptKeys, listArguments());
+  /** Returns how often an entry of the compact {@link KeyList} was replaced, at the last reply. */
+  long getReplacementCount() {
+    return replacementCount;
+  }
+
+  /** Returns the result of {@code read_error_count} at the last reply. */
+  byte[] getErrorCount() {
+    return errorCount;
+  }
+
+  /** Adds the request ahead of other commands. Its reply belongs to {@link #acceptReply}. */
+  void addRequest(CommandBuffer commands) {
+    Script.LOCK.addCall(commands, scriptKeys, listArguments());
   }
 
   /**
@@ -102,6 +113,8 @@ final class KeyLock {
     }
     stateVersion = new String((byte[]) values.getFirst(), UTF_8);
     hasReleasedKeys = (Long) values.get(1) > 0;
+    replacementCount = (Long) values.get(2);
+    errorCount = (byte[]) values.get(3);
     List<?> earlier = values.subList(FIRST_REQUEST_INDEX, values.size());
     isBehindLargeCommit = earlier.contains(null);
     boolean isGranted = earlier.stream().noneMatch(this::conflictsWith);

@@ -102,7 +102,6 @@ final class KeySpaceOwnership {
               : ClearedWriters.findClearedWriters(
                   client,
                   keySpace,
-                  claim,
                   replayed,
                   writer -> findConflict(writer, job, Optional.empty(), true).isPresent(),
                   stepListener);

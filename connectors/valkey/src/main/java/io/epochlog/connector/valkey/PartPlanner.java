@@ -70,9 +70,8 @@ final class PartPlanner {
     return part;
   }
 
-  /** Sends the reads of the groups that are not staged. The caller handles the replies. */
-  ReadBatch sendReads(SharedState shared) {
-    ReadBatch batch = new ReadBatch(client, shared.comparesReads() ? part : null);
+  /** Adds the reads of the groups that are not staged. The caller handles the replies. */
+  ReadBatch addReads(ReadBatch batch, SharedState shared) {
     List<Group> groups = listGroups();
     groups.removeIf(group -> group.isStaged);
     if (layout.isGrouped()) {
@@ -88,7 +87,7 @@ final class PartPlanner {
   }
 
   /**
-   * Plans the writes of the changes, once the replies of {@link #sendReads} are handled. See {@link
+   * Plans the writes of the changes, once the replies of {@link #addReads} are handled. See {@link
    * DeletionGuard#findMissingGroups}.
    */
   void planChanges(SharedState shared, boolean assumesNewKeys) throws SinkException {
@@ -126,7 +125,6 @@ final class PartPlanner {
     }
     guard.updateEntries(changedGroups);
     for (Group group : changedGroups) {
-      // Unchanged fields are written too, in case another client has deleted the hash meanwhile.
       part.setFields(group.key, layout.fields(), group.values);
       if (layout.hasCounts()) {
         part.setMetadata(layout.countsKey(), group.key, layout.joinCounts(group));
@@ -308,7 +306,10 @@ final class PartPlanner {
         group.values[column] =
             stored == null ? value : layout.mergers().get(column).mergeValue(stored, value);
         if (group.values[column] == null) {
-          throw createTypeError(Iterables.get(layout.fieldNames(), column, "of internal counts"));
+          throw createTypeError(
+              column < layout.fieldNames().size()
+                  ? layout.fieldNames().get(column)
+                  : "of internal counts");
         }
       }
     }

@@ -12,8 +12,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import redis.clients.jedis.CommandArguments;
-import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.exceptions.JedisDataException;
@@ -25,38 +23,44 @@ final class ReadBatch {
     void handleReply(@Nullable Object reply) throws SinkException;
   }
 
-  private final Connection connection;
+  private final CommandBuffer commands;
   private final @Nullable CommitPart dependentPart;
   private final List<ReplyHandler> handlers = new ArrayList<>();
 
   /** {@code dependentPart} gets each read of fields, unless it is null. */
   ReadBatch(Jedis client, @Nullable CommitPart dependentPart) {
-    connection = client.getConnection();
+    commands = new CommandBuffer(client, 0);
     this.dependentPart = dependentPart;
   }
 
-  /** Reads fields of one hash. A value is a byte array or null. */
+  /** Must be the first command, and be followed by {@link #handleRepliesIfGranted}. */
+  void requestLock(KeyLock lock) {
+    lock.addRequest(commands);
+  }
+
+  /** Replaces the keys whose change cancels the connection's next transaction. */
+  void watchHashes(List<Group> groups) {
+    commands.addCommand(Protocol.Command.UNWATCH, List.of());
+    handlers.add(ReadBatch::requireSuccess);
+    if (!groups.isEmpty()) {
+      commands.addCommand(Protocol.Command.WATCH, Lists.transform(groups, group -> group.key));
+      handlers.add(ReadBatch::requireSuccess);
+    }
+  }
+
+  /** Reads fields of a group's hash. A value is a byte array or null. */
   void readFields(byte[] key, List<byte[]> fields, Consumer<List<?>> consumer) {
-    CommandArguments command = new CommandArguments(Protocol.Command.HMGET).add(key);
-    fields.forEach(command::add);
-    connection.sendCommand(command);
-    handlers.add(
-        reply -> {
-          List<?> values = requireList(reply);
-          if (dependentPart != null) {
-            dependentPart.requireValues(key, fields, values);
-          }
-          consumer.accept(values);
-        });
+    requestFields(key, fields, CommitPart::requireValues, consumer);
   }
 
   /** Reads each group's field of a hash that has one for each key. */
   void readMetadata(
       String hashKey, List<Group> groups, BiConsumer<Group, byte @Nullable []> consumer) {
     for (List<Group> page : CommitPart.partitionFields(groups)) {
-      readFields(
+      requestFields(
           hashKey.getBytes(UTF_8),
           Lists.transform(page, group -> group.key),
+          CommitPart::requireMetadata,
           values -> {
             for (int index = 0; index < page.size(); index++) {
               consumer.accept(page.get(index), (byte[]) values.get(index));
@@ -67,13 +71,13 @@ final class ReadBatch {
 
   /** Fails if the key has another type than a hash. */
   void checkType(Group group) {
-    connection.sendCommand(Protocol.Command.HLEN, group.key);
+    commands.addCommand(Protocol.Command.HLEN, List.of(group.key));
     handlers.add(ReadBatch::requireSuccess);
   }
 
   /** Sets {@link Group#storedFieldNames}. */
   void readFieldNames(Group group) {
-    connection.sendCommand(Protocol.Command.HKEYS, group.key);
+    commands.addCommand(Protocol.Command.HKEYS, List.of(group.key));
     handlers.add(
         reply ->
             group.storedFieldNames =
@@ -83,20 +87,38 @@ final class ReadBatch {
   }
 
   void handleReplies() throws SinkException {
-    handleReplies(connection.getMany(handlers.size()));
+    handleReplies(commands.runCommands());
   }
 
   /**
-   * Is {@link #handleReplies} for reads that have followed {@link KeyLock#sendRequest}. Returns
-   * false, and drops the replies, unless the request was granted before them.
+   * Is {@link #handleReplies} for reads that have followed {@link #requestLock}. Returns false, and
+   * drops the replies, unless the request was granted before them.
    */
   boolean handleRepliesIfGranted(BooleanSupplier isCurrent, KeyLock lock) throws SinkException {
-    List<Object> replies = connection.getMany(1 + handlers.size());
+    List<Object> replies = commands.runCommands();
     if (!lock.acceptReply(replies.getFirst()) || !isCurrent.getAsBoolean()) {
       return false;
     }
     handleReplies(replies.subList(1, replies.size()));
     return true;
+  }
+
+  private void requestFields(
+      byte[] key,
+      List<byte[]> fields,
+      BiConsumer<CommitPart, CommitPart.FieldValues> recorder,
+      Consumer<List<?>> consumer) {
+    commands.startCommand(Protocol.Command.HMGET, 1 + fields.size());
+    commands.addArgument(key);
+    fields.forEach(commands::addArgument);
+    handlers.add(
+        reply -> {
+          List<?> values = requireList(reply);
+          if (dependentPart != null) {
+            recorder.accept(dependentPart, new CommitPart.FieldValues(key, fields, values));
+          }
+          consumer.accept(values);
+        });
   }
 
   private void handleReplies(List<Object> replies) throws SinkException {

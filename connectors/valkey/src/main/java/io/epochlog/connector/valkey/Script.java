@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import redis.clients.jedis.Connection;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Transaction;
@@ -21,9 +20,15 @@ enum Script {
   TIMELINE("timeline.lua"),
   LOCK("common.lua", "lock.lua"),
   UNLOCK("common.lua", "unlock.lua"),
-  READ_ENTRIES("common.lua", "digests.lua", "read-entries.lua"),
-  SCAN_ENTRIES("common.lua", "digests.lua", "scan-entries.lua"),
-  COMMIT("common.lua", "digests.lua", "part.lua", "commit.lua"),
+  CHECK_PART("common.lua", "digests.lua", "part.lua", "check-part.lua"),
+  COMMIT("common.lua", "digests.lua", "part.lua", "progress.lua", "commit.lua"),
+  END_TRANSACTION(
+      "undeclared-keys.lua",
+      "common.lua",
+      "digests.lua",
+      "part.lua",
+      "progress.lua",
+      "end-transaction.lua"),
   CONTINUE_COMMIT("common.lua", "digests.lua", "part.lua", "continue-commit.lua");
 
   private final String source;
@@ -41,7 +46,7 @@ enum Script {
         throw new UncheckedIOException(e);
       }
     }
-    source = text.toString();
+    source = text.toString().replaceAll("(?m)^ *(--.*\n)?", "");
     digest = Hashing.sha1().hashString(source, UTF_8).toString();
   }
 
@@ -56,12 +61,22 @@ enum Script {
   /**
    * The reply is a {@link JedisNoScriptException} until {@link #runScript} has loaded the script.
    */
-  void sendScript(Connection connection, List<byte[]> keys, List<byte[]> arguments) {
+  void addCall(CommandBuffer commands, List<byte[]> keys, List<byte[]> arguments) {
     List<byte[]> command =
         new ArrayList<>(List.of(digest.getBytes(UTF_8), Protocol.toByteArray(keys.size())));
     command.addAll(keys);
     command.addAll(arguments);
-    connection.sendCommand(Protocol.Command.EVALSHA, command.toArray(byte[][]::new));
+    commands.addCommand(Protocol.Command.EVALSHA, command);
+  }
+
+  /**
+   * Adds a call that declares no key, and that does not depend on the server's cache of scripts.
+   */
+  void addSource(CommandBuffer commands, List<byte[]> arguments) {
+    commands.startCommand(Protocol.Command.EVAL, 2 + arguments.size());
+    commands.addArgument(source.getBytes(UTF_8));
+    commands.addArgument(Protocol.toByteArray(0));
+    arguments.forEach(commands::addArgument);
   }
 
   void queueScript(Transaction transaction, List<String> keys, List<String> arguments) {

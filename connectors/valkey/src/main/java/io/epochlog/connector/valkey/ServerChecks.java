@@ -5,6 +5,7 @@ import com.google.common.collect.Iterators;
 import io.epochlog.client.connector.SinkException;
 import java.io.IOException;
 import java.io.StringReader;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import redis.clients.jedis.resps.ScanResult;
 /** Reads facts about a server, and changes nothing. */
 final class ServerChecks {
   private static final int MIN_MAJOR_VERSION = 7;
+  private static final int MAX_QUADRATIC_WATCH_KEY_COUNT = 1024;
   static final int SCAN_KEY_COUNT = 1000;
 
   private ServerChecks() {}
@@ -58,6 +60,25 @@ final class ServerChecks {
     return parseInfo(client.info("server")).getProperty("run_id", "");
   }
 
+  /**
+   * Returns the most keys for which a {@link HashTransaction} is safe, and cheaper than a script.
+   */
+  static int readMaxTransactionKeyCount(Jedis client) throws IOException {
+    String version = parseInfo(client.info("server")).getProperty("valkey_version");
+    if (version == null) {
+      // Redis 8.8 runs queued commands on keys that the ACL has excluded since, and the script
+      // could
+      // then neither commit nor undo them.
+      return 0;
+    }
+    // Before 9.1, WATCH compares each key with all earlier ones.
+    int[] numbers =
+        Arrays.stream(version.split("\\.", 3), 0, 2).mapToInt(Integer::parseInt).toArray();
+    return Arrays.compare(numbers, new int[] {9, 1}) < 0
+        ? MAX_QUADRATIC_WATCH_KEY_COUNT
+        : Integer.MAX_VALUE;
+  }
+
   private static Properties parseInfo(String text) throws IOException {
     Properties info = new Properties();
     info.load(new StringReader(text.replace("\\", "/")));
@@ -72,12 +93,6 @@ final class ServerChecks {
   /** Reports each page of the scan as a step of a claim. */
   static boolean hasKeys(Jedis client, KeySpace keySpace, Consumer<String> stepListener) {
     return Iterators.any(scanKeys(client, keySpace, stepListener), page -> !page.isEmpty());
-  }
-
-  /** Returns whether a scan of at most {@code maxPageCount} pages shows that there is no key. */
-  static boolean isKnownEmpty(Jedis client, KeySpace keySpace, int maxPageCount) {
-    Iterator<List<byte[]>> pages = scanKeys(client, keySpace, _ -> {});
-    return Iterators.all(Iterators.limit(pages, maxPageCount), List::isEmpty) && !pages.hasNext();
   }
 
   /** Returns the keys of {@code keySpace} by page, and reports each page as a step of a claim. */

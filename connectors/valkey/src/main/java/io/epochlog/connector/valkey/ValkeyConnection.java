@@ -60,10 +60,13 @@ final class ValkeyConnection implements SinkConnection {
   private static final int MAX_PART_HEAP_BYTES = 1 << 20;
 
   /**
-   * The buffer takes half of the memory limit. The rest is for a batch of changes, and in a commit
-   * for a part's changes with their stored values, results and encoding.
+   * The buffer and the cache of listed keys take half of the memory limit. The rest is for a batch
+   * of changes, and in a commit for a part's changes with their stored values, results and
+   * encoding.
    */
   private static final int LIMIT_BYTES_PER_PART_BYTE = 6;
+
+  private static final int LIMIT_BYTES_PER_CACHE_BYTE = 8;
 
   static final String SEQUENCE_SUM_FIELD = "sequence_sum";
 
@@ -77,6 +80,7 @@ final class ValkeyConnection implements SinkConnection {
   /** Distinguishes the connections of one generation. */
   private final String token = Long.toHexString(UUID.randomUUID().getLeastSignificantBits());
 
+  private final ListedKeyCache listedKeys = new ListedKeyCache();
   private final ChangeBuffer buffer = new ChangeBuffer();
   private final List<VnodeProgress> progress = new ArrayList<>();
   private final UpdateBeforeFilter<Change> updateFilter =
@@ -117,7 +121,8 @@ final class ValkeyConnection implements SinkConnection {
 
   @Override
   public void setMemoryLimit(long limitBytes) {
-    buffer.setLimitBytes(limitBytes / 2);
+    listedKeys.setLimitBytes(limitBytes / LIMIT_BYTES_PER_CACHE_BYTE);
+    buffer.setLimitBytes(limitBytes / 2 - limitBytes / LIMIT_BYTES_PER_CACHE_BYTE);
     partLimitBytes =
         Math.clamp(
             limitBytes / LIMIT_BYTES_PER_PART_BYTE, MIN_PART_HEAP_BYTES, MAX_PART_HEAP_BYTES);
@@ -176,7 +181,8 @@ final class ValkeyConnection implements SinkConnection {
                   claim,
                   RowLayout.create(options, claim, countsKey),
                   filter,
-                  token);
+                  token,
+                  listedKeys);
           commitScript.finishLargeCommits(stepListener);
           return List.copyOf(progress);
         });
@@ -415,7 +421,9 @@ final class ValkeyConnection implements SinkConnection {
     for (ProgressUpdate update : updates.subList(0, entries.size())) {
       progress.set(update.progress().vnode() - claim.vnodes().start(), update.progress());
     }
-    scriptItemCount = Math.min(2 * scriptItemCount, MAX_SCRIPT_ITEM_COUNT);
+    scriptItemCount =
+        Math.min(
+            2 * scriptItemCount, Math.min(script.getTargetChangeCount(), MAX_SCRIPT_ITEM_COUNT));
     return entries.size();
   }
 

@@ -108,8 +108,7 @@ final class ValkeySession implements AutoCloseable {
     socket.setSoTimeout(readTimeoutMillis);
     socket.connect(new InetSocketAddress(address.host(), address.port()), TIMEOUT_MILLIS);
     Socket connected = address.usesTls() ? startTls() : socket;
-    // The client never gets a second socket, which could lead to a server that was not checked.
-    return new Jedis(() -> connected, config.build());
+    return new Jedis(new CommandBuffer.BufferConnection(connected, config.build()));
   }
 
   private Optional<String> readPassword() throws SinkException {

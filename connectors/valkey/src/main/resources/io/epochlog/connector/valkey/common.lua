@@ -2,11 +2,19 @@
 local call, try_call, has_permission, unpack = redis.call, redis.pcall, redis.acl_check_cmd, unpack
 local format, sub = string.format, string.sub
 local locks_key, progress_key, digests_key = KEYS[1], KEYS[2], KEYS[3]
+local TRANSACTION_FIELD = 'open_transaction'
 
 -- Returns a text that changes when SharedState.java must be read again.
 local function read_state_version()
-  return format('%d %d %d %s', call('HLEN', KEYS[4]), call('HLEN', KEYS[5]), call('HLEN', KEYS[6]),
-    call('HGET', digests_key, 'sole_writer') or '-')
+  return format('%d %d %d %d', call('HLEN', KEYS[4]), call('HLEN', KEYS[5]), call('HLEN', KEYS[6]),
+    call('HEXISTS', digests_key, 'bucket_count'))
+end
+
+-- Returns the number of error replies of the whole server, or '' if it is unknown.
+local function read_error_count()
+  local stats = try_call('INFO', 'stats')
+  local _, last = string.find(type(stats) == 'string' and stats or '', 'total_error_replies:', 1, true)
+  return last and string.match(stats, '^%d+', last + 1) or ''
 end
 
 local function format_staging_key(owner_progress_key, token)

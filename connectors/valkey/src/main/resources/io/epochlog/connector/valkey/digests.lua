@@ -1,4 +1,4 @@
--- A map from the digests of keys to their entries in the key list (KeyList.java), stored in one hash
+-- A map from the digests of keys to their entries in the key list (DigestMap.java), stored in one hash
 -- by linear hashing. A bucket's field is its index in 4 bytes. Its value is a series of records,
 -- each of a digest and the id of an entry.
 local DIGEST_BYTES, RECORD_BYTES, MEAN_BUCKET_RECORD_COUNT, COMMAND_FIELD_COUNT = 10, 14, 16, 1000
@@ -9,14 +9,14 @@ local function round_down_to_power(count)
   return 2 ^ (exponent - 1)
 end
 
--- Reads the buckets of every step-th element of items.
+-- Reads the buckets of the digests in updates; see load_updated_buckets.
 -- Returns the map's counters with the records by field, and the field of each digest.
-local function load_buckets(map_key, items, step)
+local function load_buckets(map_key, updates)
   local counts = call('HMGET', map_key, 'bucket_count', 'key_count')
   local bucket_count, buckets, fields = tonumber(counts[1] or 1), {}, {}
   local power = round_down_to_power(bucket_count)
-  for position = 1, #items / step do
-    local index = unpack_struct('>I4', items[(position - 1) * step + 1]) % (2 * power)
+  for position = 1, #updates / 3 do
+    local index = unpack_struct('>I4', updates[3 * position - 2]) % (2 * power)
     fields[position] = pack_struct('>I4', index < bucket_count and index or index - power)
   end
   for first = 1, #fields, COMMAND_FIELD_COUNT do
@@ -26,20 +26,6 @@ local function load_buckets(map_key, items, step)
   end
   return {bucket_count = bucket_count, key_count = tonumber(counts[2] or 0), buckets = buckets,
     fields = fields}
-end
-
--- Returns the packed entry of each digest, or false.
-local function read_entries(map_key, digests)
-  local map = load_buckets(map_key, digests, 1)
-  local entries, entries_by_id = {}, {}
-  for position = 1, #digests do
-    local records = map.buckets[map.fields[position]]
-    local offset = find(records, digests[position], 1, true)
-    local id = offset and sub(records, offset + DIGEST_BYTES, offset + RECORD_BYTES - 1)
-    if id and not entries_by_id[id] then entries_by_id[id] = call('HGET', map_key, 'entry:' .. id) end
-    entries[position] = id and entries_by_id[id] or false
-  end
-  return entries
 end
 
 local function register_entry(map_key, entry)
@@ -68,7 +54,7 @@ end
 -- An update has three elements: a digest, its packed entry or false to remove it, and whether the
 -- worker has assumed that the digest is absent. Returns nil if such an assumption is wrong.
 local function load_updated_buckets(map_key, updates)
-  local map = load_buckets(map_key, updates, 3)
+  local map = load_buckets(map_key, updates)
   for position, field in ipairs(map.fields) do
     if updates[3 * position] and find(map.buckets[field], updates[3 * position - 2], 1, true) then
       return nil
@@ -78,13 +64,13 @@ local function load_updated_buckets(map_key, updates)
 end
 
 local function write_entries(map_key, map, updates)
-  local buckets, ids_by_entry = map.buckets, {}
+  local buckets, ids_by_entry, has_replacement = map.buckets, {}, false
   for position, field in ipairs(map.fields) do
     local records, digest, entry = buckets[field], updates[3 * position - 2], updates[3 * position - 1]
     local offset = not updates[3 * position] and find(records, digest, 1, true)
     if offset then
       records = sub(records, 1, offset - 1) .. sub(records, offset + RECORD_BYTES)
-      map.key_count = map.key_count - 1
+      map.key_count, has_replacement = map.key_count - 1, true
     end
     if entry then
       ids_by_entry[entry] = ids_by_entry[entry] or register_entry(map_key, entry)
@@ -93,6 +79,7 @@ local function write_entries(map_key, map, updates)
     end
     buckets[field] = records
   end
+  if has_replacement then call('HINCRBY', map_key, 'replacement_count', 1) end
   while map.key_count > MEAN_BUCKET_RECORD_COUNT * map.bucket_count do add_bucket(map_key, map) end
   local assignments =
     {'bucket_count', format('%d', map.bucket_count), 'key_count', format('%d', map.key_count)}

@@ -1,7 +1,8 @@
 -- Queues or renews a connection's request for a lock; see KeyLock.java.
 -- ARGV: token, key prefix, lease in ms, "renew" or "new", and the checksums unless it locks all keys.
 -- Returns false if the request to renew was revoked. Otherwise returns the state version, the number
--- of released keys, and the checksums of each earlier request, or false if that is for all keys.
+-- of released keys, the key list's replacement count, the server's error count, and the checksums of
+-- each earlier request, or false if that is for all keys.
 local GRACE_MILLIS = 60000
 local token, key_prefix, lease_millis = ARGV[1], ARGV[2], tonumber(ARGV[3])
 local time = call('TIME')
@@ -11,7 +12,8 @@ local is_renewal = ARGV[4] == 'renew'
 if is_renewal and not locks[token] then return false end
 
 local ticket = is_renewal and locks[token].ticket or math.huge
-local result, last_ticket = {read_state_version(), call('HLEN', KEYS[7])}, 0
+local result, last_ticket = {read_state_version(), call('HLEN', KEYS[7]),
+  tonumber(call('HGET', digests_key, 'replacement_count') or 0), read_error_count()}, 0
 locks[token] = nil
 for other_token, lock in pairs(locks) do
   -- A new request may share no key with a slow one. The clock may have jumped in either direction.

@@ -17,18 +17,46 @@ local function require_permission(command, key, ...)
   end
 end
 
-local function has_current_reads(part)
-  local reads, index = part.reads, 1
-  while reads[index] do
-    local field_count = reads[index]
-    local values = try_call('HMGET', unpack(reads, index + 1, index + 1 + field_count))
-    index = index + 2 + field_count
-    for position = 1, field_count do
-      if values[position] ~= reads[index + position - 1] then return false end
+-- Yields each hash's key, its fields, and the index in reads that precedes their values.
+local function iterate_reads(reads)
+  local type, index, fields = type, 1, nil
+  return function()
+    if type(reads[index]) == 'table' then fields, index = reads[index], index + 1 end
+    local offset = index
+    if reads[offset] then
+      index = offset + 1 + #fields
+      return reads[offset], fields, offset
     end
-    index = index + field_count
+  end
+end
+
+-- Returns the present values of a hash, or an error, if they differ from those that were read.
+local function find_changed_values(reads, key, fields, offset)
+  local values = try_call('HMGET', key, unpack(fields))
+  for position = 1, #fields do
+    if values[position] ~= reads[offset + position] then return values end
+  end
+end
+
+local function has_current_reads(part)
+  for key, fields, offset in iterate_reads(part.reads) do
+    if find_changed_values(part.reads, key, fields, offset) then return false end
   end
   return true
+end
+
+-- Calls predicate with the key and the first field of each assignment to a group's hash.
+local function has_group_assignment(part, predicate)
+  local assignments, index = part.assignments, 1
+  while assignments[index] do
+    local key = assignments[index + 1]
+    if sub(key, 1, #'epochlog:') ~= 'epochlog:'
+      and (not predicate or predicate(key, assignments[index + 2])) then
+      return true
+    end
+    index = index + assignments[index] + 1
+  end
+  return false
 end
 
 local function check_permissions(part)
@@ -46,14 +74,14 @@ local function check_permissions(part)
   end
 end
 
--- If another client has replaced a hash with another type since the worker read it, the result is
--- that of a replacement after this script.
+-- If another client has replaced an upsert's hash with another type since the worker checked it,
+-- the result is that of a replacement after this script.
 local function check_failure(reply)
   if sub(reply.err, 1, #'WRONGTYPE') ~= 'WRONGTYPE' then error(reply) end
 end
 
 local function apply_part(part)
-  local type = type
+  local type, is_skipped = type, part.skipped_keys or {}
   for _, command in ipairs(part.deletes) do
     local reply = try_call(unpack(command))
     if type(reply) == 'table' then check_failure(reply) end
@@ -61,8 +89,10 @@ local function apply_part(part)
   local assignments, index = part.assignments, 1
   while assignments[index] do
     local last = index + assignments[index]
-    local reply = try_call('HSET', unpack(assignments, index + 1, last))
-    if type(reply) == 'table' then check_failure(reply) end
+    if not is_skipped[assignments[index + 1]] then
+      local reply = try_call('HSET', unpack(assignments, index + 1, last))
+      if type(reply) == 'table' then check_failure(reply) end
+    end
     index = last + 1
   end
   if #part.entries > 0 then

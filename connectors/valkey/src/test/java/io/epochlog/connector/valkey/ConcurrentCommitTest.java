@@ -18,11 +18,11 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -111,23 +111,18 @@ class ConcurrentCommitTest extends ValkeyFixture {
     assertThat(openClient().hget("card:k0", "v0")).isEqualTo("11");
   }
 
-  @Test
-  void keepsAnotherClientsWriteBetweenItsReadsAndItsScript() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsAnotherClientsWriteBetweenItsReadsAndItsScript(int writeCount) throws Exception {
     SinkDriver driver = openInterruptedDriver(FeatureLevel.V0_6, 0);
     commitRow(driver, 0, "a", 1);
     Jedis client = openClient();
-    interruptions.add(() -> client.hincrBy("card:a", "v0", 10));
+    interruptions.addAll(Collections.nCopies(writeCount, () -> client.hincrBy("card:a", "v0", 10)));
 
     commitRow(driver, 0, "a", 2);
 
     assertThat(interruptions).isEmpty();
-    String sum = client.hget("card:a", "v0");
-    ExpectedFailure.assertFailsWith(
-        "the sum of 1, 10 and 2 is 3;",
-        () ->
-            assertThat(sum)
-                .withFailMessage("the sum of 1, 10 and 2 is %s; expected 13", sum)
-                .isEqualTo("13"));
+    assertThat(client.hget("card:a", "v0")).isEqualTo(Integer.toString(3 + 10 * writeCount));
   }
 
   @Test
@@ -175,27 +170,25 @@ class ConcurrentCommitTest extends ValkeyFixture {
   }
 
   @Test
-  void restoresEveryFieldOfAHashThatIsDeletedMeanwhile() throws Exception {
+  void stopsAtAHashThatIsDeletedMeanwhile() throws Exception {
     SinkDriver driver = openInterruptedDriver(FeatureLevel.V0_6, 0);
     commitRow(driver, 0, "a", 5);
     interruptions.add(() -> openClient().del("card:a"));
 
-    commitRow(driver, 0, "a", 1);
+    assertFailure(REJECTED, "deleted or expired", () -> commitRow(driver, 0, "a", 1));
 
-    assertThat(openClient().hmget("card:a", "v0", "v1")).containsExactly("6", "5");
+    assertThat(openClient().exists("card:a")).isFalse();
   }
 
   @Test
-  void commitsTheOtherKeysOnceIfAHashIsReplacedMeanwhile() throws Exception {
+  void writesNothingIfAHashIsReplacedMeanwhile() throws Exception {
     SinkDriver driver = openInterruptedDriver(FeatureLevel.V0_6, 0).addRow(0, "a", 1, 1);
     Jedis client = openClient();
     interruptions.add(() -> client.set("card:a", "text"));
 
-    commitRow(driver, 0, "b", 1);
+    assertFailure(REJECTED, "WRONGTYPE", () -> commitRow(driver, 0, "b", 1));
 
-    assertThat(client.hget("card:b", "v0")).isEqualTo("1");
-    client.del("card:a");
-    assertFailure(REJECTED, "deleted or expired", () -> commitRow(driver, 0, "a", 1));
+    assertThat(client.keys("card:*")).containsExactly("card:a");
   }
 
   /** Every connection changes the same hot keys, some commits are large, and some are aborted. */

@@ -8,7 +8,6 @@ import com.google.common.collect.Lists;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.util.List;
 import java.util.Map;
@@ -84,12 +83,14 @@ class KeyListTest extends ValkeyFixture {
   }
 
   @Test
-  void listsAnotherClientsHashOnceTheSinkIsNoLongerTheSoleWriter() throws Exception {
+  void listsAHashAgainThatAnotherClientHasReleasedAndLoaded() throws Exception {
     SinkDriver driver = openSumDriver();
-    driver.addRow(0, "a", 1).commitRows();
+    driver.addRow(0, "loaded", 1).commitRows();
     Jedis client = openClient();
+    client.del("card:loaded");
+    client.hset(RELEASED_KEY, "card:loaded", "1");
+    driver.addRow(0, "other", 1).commitRows();
     client.hset("card:loaded", "v0", "1");
-    client.hset(DIGESTS_KEY, "sole_writer", "");
     driver.addRow(0, "loaded", 1).commitRows();
     client.del("card:loaded");
 
@@ -106,20 +107,7 @@ class KeyListTest extends ValkeyFixture {
     assertThat(client.hget("card:loaded", "v0")).isEqualTo("12");
     client.del("card:loaded");
 
-    ExpectedFailure.assertFailsWith(
-        "the sum of 10, 2 and 1 is 1;",
-        () -> {
-          try {
-            driver.addRow(0, "loaded", 1).commitRows();
-          } catch (SinkException stop) {
-            assertThat(stop.getKind()).isEqualTo(REJECTED);
-            return;
-          }
-          String sum = client.hget("card:loaded", "v0");
-          assertThat(sum)
-              .withFailMessage("the sum of 10, 2 and 1 is %s; expected 13", sum)
-              .isEqualTo("13");
-        });
+    assertFailure(REJECTED, "deleted or expired", driver.addRow(0, "loaded", 1)::commitRows);
   }
 
   private SinkDriver openSumDriver() throws SinkException {

@@ -7,24 +7,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.MoreCollectors;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import redis.clients.jedis.Jedis;
@@ -89,7 +94,7 @@ class LargeVnodeTest extends ValkeyFixture {
                 new ValkeySinkFactory().createSink(createGroupedOptions(SUM), SCHEMA),
                 SCHEMA,
                 new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, VNODES)));
-    interruptCommit(openDriver(createGroupedOptions(SUM), SCHEMA));
+    interruptCommit(openDriver(createCutOptions(), SCHEMA));
     Jedis client = openClient();
 
     SinkDriver next = isOtherSink ? other : openDriver(createGroupedOptions(SUM), SCHEMA);
@@ -108,7 +113,7 @@ class LargeVnodeTest extends ValkeyFixture {
   @Test
   void dropsAnInterruptedCommitOfASinkWhoseHashesWereDeleted() throws Exception {
     FakeCatalog catalog = new FakeCatalog();
-    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(SUM));
+    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createCutOptions());
     interruptCommit(claimVnodes(dropped.createDriver(0)));
     dropped.dropJob();
     Jedis client = openClient();
@@ -125,7 +130,7 @@ class LargeVnodeTest extends ValkeyFixture {
   @Test
   void dropsAnInterruptedCommitOfASinkWhoseFieldsWereDeleted() throws Exception {
     FakeCatalog catalog = new FakeCatalog();
-    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createGroupedOptions(SUM));
+    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createCutOptions());
     interruptCommit(claimVnodes(dropped.createDriver(0)));
     dropped.dropJob();
     Jedis client = openClient();
@@ -136,13 +141,79 @@ class LargeVnodeTest extends ValkeyFixture {
 
     claimVnodes(reload.createDriver(0)).addRow(0, "last", 1).commitRows();
 
-    String sum = client.hget("card:last", "v0");
-    ExpectedFailure.assertFailsWith(
-        "the reloaded sum is 2;",
-        () ->
-            assertThat(sum)
-                .withFailMessage("the reloaded sum is %s; expected 1", sum)
-                .isEqualTo("1"));
+    assertThat(client.keys("card:*")).containsOnly("card:k0", "card:last");
+    assertThat(client.hget("card:last", "v0")).isEqualTo("1");
+  }
+
+  @Test
+  void finishesAnInterruptedCommitOfADroppedSinkWhoseFieldsWereKept() throws Exception {
+    FakeCatalog catalog = new FakeCatalog();
+    FakeCatalog.FakeJob dropped = catalog.submitJob(SCHEMA, "a").addSink(createCutOptions());
+    interruptCommit(claimVnodes(dropped.createDriver(0)));
+    dropped.dropJob();
+    Jedis client = openClient();
+    client.del("card:k0");
+    FakeCatalog.FakeJob next = catalog.submitJob(SCHEMA, "b").addSink(createGroupedOptions(SUM));
+    next.allowReplay();
+
+    claimVnodes(next.createDriver(0)).addRow(0, "last", 1).commitRows();
+
+    assertThat(client.hget("card:last", "v0")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "middle", "z"})
+  void writesNothingIfThePermissionsExcludeOneKey(String excludedKey) throws Exception {
+    SinkDriver driver = openDriver(createGroupedOptions(SUM), SCHEMA).addRow(0, "a", 1);
+    IntStream.range(0, KEY_COUNT)
+        .forEach(key -> driver.addRow(0, key == KEY_COUNT / 2 ? "middle" : "k" + key, 1));
+    driver.addRow(0, "z", 1);
+    Jedis client = openClient();
+    String pattern = "~card:[^%s]*".formatted(excludedKey.charAt(0));
+    client.aclSetUser("default", "resetkeys", "~epochlog:*", pattern, "%R~*");
+
+    assertFailure(REJECTED, "NOPERM", driver::commitRows);
+
+    client.aclSetUser("default", "allkeys");
+    assertThat(client.keys("card:*")).isEmpty();
+    assertThat(openDriver(createGroupedOptions(SUM), SCHEMA).getCommittedRowCount()).isZero();
+  }
+
+  /** The key {@code k0} is in the first part and in the last one. */
+  @ParameterizedTest
+  @CsvSource({"last, {\"v0\":null}, 1", "k0, {\"v0\":\"1\"}, 2"})
+  void stopsAtAValueThatAnotherClientHasChangedSinceItWasRead(
+      String key, String previousValues, String expectedSum) throws Exception {
+    interruptCommit(openDriver(createCutOptions(), SCHEMA), "k0");
+    Jedis client = openClient();
+    long changedSum = client.hincrBy("card:" + key, "v0", 10);
+
+    assertFailure(
+        REJECTED,
+        "HGETALL epochlog:changed-keys:card:",
+        () -> openDriver(createGroupedOptions(SUM), SCHEMA));
+
+    assertThat(client.hgetAll("epochlog:changed-keys:card:"))
+        .isEqualTo(Map.of("card:" + key, previousValues));
+    assertThat(client.hget("card:" + key, "v0")).isEqualTo(Long.toString(changedSum));
+    if (client.hincrBy("card:" + key, "v0", -10) == 0) {
+      client.del("card:" + key);
+    }
+    openDriver(createGroupedOptions(SUM), SCHEMA);
+    assertThat(client.hget("card:" + key, "v0")).isEqualTo(expectedSum);
+  }
+
+  @Test
+  void keepsTheDeletionOfAHashSinceItWasRead() throws Exception {
+    openDriver(createGroupedOptions(SUM), SCHEMA).addRow(1, "earlier", 1).commitRows();
+    interruptCommit(openDriver(createCutOptions(), SCHEMA), "earlier");
+    Jedis client = openClient();
+    client.del("card:earlier");
+
+    SinkDriver next = openDriver(createGroupedOptions(SUM), SCHEMA);
+
+    assertThat(client.hget("card:last", "v0")).isEqualTo("1");
+    assertFailure(REJECTED, "deleted or expired", next.addRow(1, "earlier", 1)::commitRows);
   }
 
   @Test
@@ -177,15 +248,23 @@ class LargeVnodeTest extends ValkeyFixture {
     assertThat(client.keys("*staged*")).isEmpty();
   }
 
-  /** Leaves a commit whose progress and first parts are stored, and whose last part is not. */
-  private void interruptCommit(SinkDriver driver) {
+  /** Returns the options of a sink whose connection ends once a large commit has its progress. */
+  private ConnectorOptions createCutOptions() throws IOException {
+    AtomicBoolean hasProgress = new AtomicBoolean();
+    return interceptCommands(
+        createGroupedOptions(SUM),
+        command ->
+            command.getFirst().equals("EVAL")
+                || !hasProgress.getAndSet(command.contains("COMMIT_FIRST_PART")));
+  }
+
+  /** Leaves a commit whose progress and first part are stored, and whose last part is not. */
+  private void interruptCommit(SinkDriver driver, String... lastKeys) {
     IntStream.range(0, KEY_COUNT).forEach(key -> driver.addRow(0, "k" + key, 1));
     driver.addRow(0, "last", 1);
-    Jedis client = openClient();
-    client.aclSetUser("default", "resetkeys", "~epochlog:*", "~card:k*", "%R~*");
-    assertFailure(REJECTED, "NOPERM", driver::commitRows);
-    client.aclSetUser("default", "allkeys");
-    assertThat(client.keys("card:*")).isNotEmpty().doesNotContain("card:last");
+    Arrays.stream(lastKeys).forEach(key -> driver.addRow(0, key, 1));
+    assertFailure(SinkException.Kind.RETRYABLE, "", driver::commitRows);
+    assertThat(openClient().keys("card:*")).contains("card:k0").doesNotContain("card:last");
   }
 
   private String readAppendOnlyFile() throws IOException {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -100,6 +101,14 @@ abstract class ValkeyFixture {
     Jedis client = server.openClient();
     resources.add(client);
     return client;
+  }
+
+  /** Returns {@code options} with the URL of a new {@link CommandInterceptor}. */
+  ConnectorOptions interceptCommands(ConnectorOptions options, Predicate<List<String>> filter)
+      throws IOException {
+    CommandInterceptor interceptor = new CommandInterceptor(server.getPort(), filter);
+    resources.add(interceptor);
+    return options.withOption("url", interceptor.getUrl());
   }
 
   /** Runs the commands with which {@code message} says to aggregate only later rows of a key. */
