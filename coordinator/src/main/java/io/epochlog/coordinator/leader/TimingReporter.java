@@ -28,7 +28,7 @@ final class TimingReporter {
   }
 
   void addTiming(JobStatus.Builder job) {
-    job.addAllStages(times.describeStages(List.of(new StageTimes.Owner(job.getLogId(), 0))));
+    job.addAllStages(times.describeStages(List.of(StageTimes.Owner.ofJob(job.getLogId()))));
     for (SinkStatus.Builder status : job.getSinksBuilderList()) {
       SinkState sink = Objects.requireNonNull(log.findSink(status.getSinkId()));
       List<StageTimes.Owner> owners = new ArrayList<>();

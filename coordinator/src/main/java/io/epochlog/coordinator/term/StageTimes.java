@@ -27,6 +27,10 @@ public final class StageTimes {
   /** What has the stages: the leader, a job's checkpoints, or a shard of a sink. */
   public record Owner(String id, int shardIndex) {
     public static final Owner LEADER = new Owner("", 0);
+
+    public static Owner ofJob(String logId) {
+      return new Owner(logId, 0);
+    }
   }
 
   /** {@code worker} is empty for a stage that has none. */

@@ -99,7 +99,7 @@ final class EpochCommitter {
     extents = new ExtentVerifier(term, blobNodes);
     completions = new CompletionRecorder(term, log, backgroundCommands);
     schedule = new BarrierSchedule(term.getLoop(), log);
-    timer = new CheckpointTimer(term.getLoop(), log);
+    timer = new CheckpointTimer(term, log);
     segmentEndNanos = term.getLoop().getNanoTime();
   }
 
@@ -230,6 +230,7 @@ final class EpochCommitter {
     for (Barrier barrier : schedule.listOpenBarriers()) {
       if (barrier.getEpoch() == epoch) {
         barrier.recordReport(group.getNodeId(), nowNanos);
+        timer.recordReport(barrier);
         if (log.getSpec().hasMaxBarrierWaitMs()
             && 2 * barrier.getMissingCount() <= groups.countGroups()) {
           barrier.limitWait(
@@ -364,7 +365,7 @@ final class EpochCommitter {
     while (!incompleteEpochs.isEmpty() && incompleteEpochs.element() <= coveredEpoch) {
       completions.recordCompletion(incompleteEpochs.remove());
     }
-    timer.recordCommit(barrier, term.getActorCounts().writingJobCount());
+    timer.recordCommit(barrier);
     schedule.recordCheckpoint();
   }
 

@@ -10,6 +10,7 @@ import io.epochlog.coordinator.proto.Plan;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.CommandQueue;
 import io.epochlog.coordinator.term.PhaseReports;
+import io.epochlog.coordinator.term.StageTimes;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.coordinator.write.checkpoint.Barrier;
@@ -175,6 +176,11 @@ public final class WriterController implements WriteProtocol {
   public CompletableFuture<PollWriterResponse> pollWriter(PollWriterRequest poll) {
     WriterGroup group = getGroup(poll.getWriter());
     WriterSession session = group.getSession();
+    term.getStageTimes()
+        .recordReport(
+            StageTimes.Owner.ofJob(poll.getWriter().getLogId()),
+            poll.getWriter().getWorker().getNodeId(),
+            poll.getStagesList());
     PollWriterRequest previous = session.getLastPoll();
     polls.recordPoll(session, poll);
     groups.countSplits(previous, session.getLastPoll());

@@ -42,6 +42,8 @@ class TimingIT {
           .isLessThan(sink.at("/shards/1/lag_ms").asLong());
       assertThat(listStages(sink)).contains("log_read", "sink_write", "sink_commit");
       assertThat(cluster.runCommand("status", "events", "--timing"))
+          .contains(
+              "barrier_delay", "segment_upload", "writer_report", "last_report", "epoch_commit")
           .containsPattern("loop_delay +[0-9]")
           .containsPattern("log_read +[0-9,]+ +[0-9.,]+ +[0-9.,]+ +worker-[01] ")
           .containsPattern("SHARD.*\n +1 .*\n +0 ");

@@ -9,6 +9,7 @@ import io.epochlog.core.runtime.GuardedLoop;
 import io.epochlog.rpc.AnsweredReports;
 import io.epochlog.rpc.BarrierTimer;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.StageTimer;
 import io.epochlog.rpc.WriterPositionTracker;
 import io.epochlog.rpc.proto.AddSplitsRequest;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -17,10 +18,13 @@ import io.epochlog.rpc.proto.PollWriterRequest;
 import io.epochlog.rpc.proto.PollWriterResponse;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.Request;
+import io.epochlog.rpc.proto.Stage;
 import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -80,6 +84,11 @@ final class BarrierWriter implements AutoCloseable {
   private final BarrierTimer barriers;
   private final AnsweredReports answeredReports = new AnsweredReports();
   private final EarlyFlushTimer earlyFlush;
+  private final StageTimer stages;
+
+  /** When each segment has ended that is not durable yet, oldest first. */
+  private final Queue<Long> segmentEndNanos = new ArrayDeque<>();
+
   private final SegmentSchedule.Entry schedule;
   private final AtomicBoolean statusCheckScheduled = new AtomicBoolean();
   private @Nullable InputStatus sentStatus;
@@ -102,6 +111,7 @@ final class BarrierWriter implements AutoCloseable {
         new CoordinatorSession(context, WriterPlan.fromAssignment(assignment), new SessionDriver());
     segments = session.getSegments();
     loop = session.getLoop();
+    stages = new StageTimer(loop::getNanoTime);
     Duration interval = Duration.ofMillis(assignment.getJob().getCheckpointIntervalMs());
     barriers = new BarrierTimer(loop, phase.getEpoch(), this::startBarrier);
     earlyFlush = new EarlyFlushTimer(loop, interval, this::startEarlyFlush);
@@ -167,6 +177,7 @@ final class BarrierWriter implements AutoCloseable {
 
   private void startBarrier(long epoch) {
     schedule.startSegment(loop.getNanoTime());
+    segmentEndNanos.add(loop.getNanoTime());
     earlyFlush.recordBarrier();
     saturated = listener.handleBarrier(epoch);
     announceBarrier();
@@ -222,6 +233,7 @@ final class BarrierWriter implements AutoCloseable {
       poll.setBarrierEpoch(barriers.getAnnouncedEpoch())
           .setError(input.error() + separator + poll.getError())
           .setStartStoredBytes(assignment.getStartStoredBytes())
+          .addAllStages(stages.takeDueTimes())
           .setInputRejected(input.inputRejected())
           .setUnfinishedSplitCount(input.unfinishedSplitCount());
       listener.measureRateDemand().ifPresent(poll::setDemandedRowsPerSecond);
@@ -237,6 +249,10 @@ final class BarrierWriter implements AutoCloseable {
 
     @Override
     public void handleDurableSegment(ReportPhaseRequest.Builder report) {
+      Long endNanos = segmentEndNanos.poll();
+      if (endNanos != null) {
+        stages.recordStage(Stage.STAGE_SEGMENT_UPLOAD, endNanos);
+      }
       sendReport(
           report
               .setSaturated(saturated)

@@ -1,7 +1,5 @@
 package io.epochlog.coordinator.write.checkpoint;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalLong;
 
 /** A barrier that has been issued, until its epoch is committed. Times are the loop's. */
@@ -9,7 +7,7 @@ public final class Barrier {
   private final long epoch;
   private final long dueNanos;
   private final long segmentEndNanos;
-  private final List<Long> reportDelaysNanos = new ArrayList<>();
+  private long lastReportNanos;
   private String lastNodeId = "";
   private int missingCount;
   private boolean waitsForAllGroups;
@@ -24,6 +22,7 @@ public final class Barrier {
     this.epoch = epoch;
     this.dueNanos = dueNanos;
     this.segmentEndNanos = segmentEndNanos;
+    lastReportNanos = segmentEndNanos;
   }
 
   public long getEpoch() {
@@ -51,13 +50,12 @@ public final class Barrier {
   /** Records that one more group, on the worker {@code nodeId}, has reported. */
   public void recordReport(String nodeId, long nowNanos) {
     missingCount--;
-    reportDelaysNanos.add(nowNanos - segmentEndNanos);
+    lastReportNanos = nowNanos;
     lastNodeId = nodeId;
   }
 
-  /** Returns the reports' times from the end of the segments, in ascending order. */
-  List<Long> getReportDelaysNanos() {
-    return reportDelaysNanos;
+  long getLastReportNanos() {
+    return lastReportNanos;
   }
 
   String getLastNodeId() {
