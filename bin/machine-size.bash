@@ -19,3 +19,15 @@ get_memory_mib() {
   fi
   echo $((kib / 1024))
 }
+
+# Prints 0 where that is unknown.
+get_free_memory_mib() {
+  local kib limit_bytes
+  kib=$(sed -n 's/^MemAvailable: *\([0-9]*\).*/\1/p' /proc/meminfo 2>/dev/null)
+  if read -r limit_bytes 2>/dev/null </sys/fs/cgroup/memory.max && [[ $limit_bytes != max ]]; then
+    # A node may grow to its heap and direct memory.
+    limit_bytes=$((limit_bytes - (2 << 30)))
+    kib=$((limit_bytes / 1024 < kib ? limit_bytes / 1024 : kib))
+  fi
+  echo $((kib / 1024))
+}

@@ -93,7 +93,9 @@ public final class Main implements IVersionProvider {
     // and a failed lookup for 10 s. It reads these properties once, at its first lookup.
     Security.setProperty("networkaddress.cache.ttl", "1");
     Security.setProperty("networkaddress.cache.negative.ttl", "1");
-    if (arguments.length > 0 && arguments[0].equals("status")) {
+    if (arguments.length > 0
+        && List.of("status", "worker").contains(arguments[0])
+        && Runtime.getRuntime().availableProcessors() > 1) {
       ClientWarmUp.startThreads();
     }
     executeAndExit(createCommandLine(arguments), arguments);

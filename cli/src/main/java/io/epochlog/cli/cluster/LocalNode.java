@@ -263,6 +263,10 @@ public final class LocalNode {
         .ifPresent(coreIndex -> command.addAll(List.of("taskset", "-c", coreIndex.toString())));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("@" + writeArgumentFile());
+    String aotCache = System.getProperty("epochlog.aotCache");
+    if (aotCache != null) {
+      command.add("-XX:AOTCache=" + aotCache);
+    }
     Splitter.on(CharMatcher.whitespace())
         .omitEmptyStrings()
         .split(System.getenv().getOrDefault("EPOCHLOG_JAVA_OPTS", ""))
@@ -282,9 +286,10 @@ public final class LocalNode {
             .collect(Collectors.joining(File.pathSeparator));
     return Files.writeString(
         directory.resolve("jvm.options"),
-        "%s\n%s\n%s\n-cp \"%s\"\n"
+        "%s\n%s\n%s\n%s\n-cp \"%s\"\n"
             .formatted(
                 readResource("common.options"),
+                readResource("aot-cache.options"),
                 readResource("node.options"),
                 getRole() == Role.COORDINATOR ? readResource("coordinator.options") : "",
                 classPath.replace("\\", "\\\\").replace("\"", "\\\"")));

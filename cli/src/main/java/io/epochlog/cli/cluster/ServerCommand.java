@@ -3,6 +3,7 @@ package io.epochlog.cli.cluster;
 import io.epochlog.blob.BlobNode;
 import io.epochlog.blob.BlobServerOptions;
 import io.epochlog.cli.common.BaseCommand;
+import io.epochlog.cli.common.ClientWarmUp;
 import io.epochlog.cli.common.Logging;
 import io.epochlog.cli.metrics.MonitoredNode;
 import io.epochlog.cli.metrics.MonitoringServer;
@@ -117,6 +118,7 @@ public abstract class ServerCommand extends BaseCommand implements Callable<Void
 
   @Override
   public final Void call() throws IOException {
+    ClientWarmUp.joinThreads();
     Logging.enableServerLog();
     Logger log = LoggerFactory.getLogger(ServerCommand.class);
     Thread.setDefaultUncaughtExceptionHandler(

@@ -19,7 +19,8 @@ import javax.net.ssl.TrustManager;
 
 /**
  * Initializes a client's libraries on other threads while picocli builds its model. A short command
- * spends most of its time on that; see journal/decisions/command-start-up.md.
+ * spends most of its time on that, and a sink waits for a restarted worker; see
+ * journal/decisions/command-start-up.md.
  */
 public final class ClientWarmUp {
   private static volatile List<Thread> threads = List.of();
@@ -41,7 +42,7 @@ public final class ClientWarmUp {
   }
 
   /** Must precede the caller's own use of those libraries. */
-  static void joinThreads() {
+  public static void joinThreads() {
     threads.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
