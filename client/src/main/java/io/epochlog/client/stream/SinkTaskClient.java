@@ -51,6 +51,7 @@ public final class SinkTaskClient {
   private final long lastUncheckedUpdateEpoch;
   private volatile @Nullable BlockKey key;
   private long headEpoch = Long.MAX_VALUE;
+  private boolean needsFirstResponse;
   private long lastReadableEpoch = -1;
   private long minSequenceSum;
   private volatile List<Long> barrierEpochs = List.of();
@@ -168,6 +169,11 @@ public final class SinkTaskClient {
    */
   public void setConsumerListener(Consumer<PollLogResponse> listener) {
     pollListener = listener;
+  }
+
+  /** Makes polls return without new epochs until {@link #findLastReadableEpoch} is known. */
+  public void requestImmediateResponse() {
+    needsFirstResponse = true;
   }
 
   CompletableFuture<PollLogResponse> pollLog(long afterEpoch) {
@@ -299,7 +305,10 @@ public final class SinkTaskClient {
   }
 
   private CompletableFuture<PollLogResponse> sendOwnPoll(long afterEpoch) {
-    return sendPoll(PollLogRequest.newBuilder().setAfterEpoch(afterEpoch));
+    return sendPoll(
+        PollLogRequest.newBuilder()
+            .setAfterEpoch(afterEpoch)
+            .setImmediate(needsFirstResponse && lastReadableEpoch < 0));
   }
 
   private CompletableFuture<PollLogResponse> sendSharedPoll(long afterEpoch, boolean isAhead) {

@@ -125,6 +125,7 @@ public final class LogLocator {
     return polls.answerPoll(
         () ->
             isReadable
+                || poll.getImmediate()
                 || (announcementCount > arrivalCount
                     && (!poll.getAhead()
                         || log.getCommittedEpoch().value() > poll.getAfterEpoch())),

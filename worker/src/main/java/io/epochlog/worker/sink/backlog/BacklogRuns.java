@@ -231,6 +231,7 @@ final class BacklogRuns {
       adoptionEpoch = response.getHeadCheckpoint().getEpoch();
       backlog.adoptSections(sections, loop.getNanoTime());
       keeper.addRuns(sections);
+      log.requestImmediateResponse();
     }
     isBusy = false;
     onChange.run();
