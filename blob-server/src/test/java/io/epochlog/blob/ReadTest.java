@@ -132,12 +132,12 @@ class ReadTest {
     Replica frozen = startSilentNode(readCount, resumption).build();
     Replica healthy = cluster.startServer(disk, blob);
     for (int attempt = 0; attempt < 20 || readCount.get() == 0; attempt++) {
-      assertThat(cluster.readBlob(blob, frozen, healthy).join()).isEqualTo(blob.content());
+      assertThat(readHistory(frozen, healthy).join()).isEqualTo(blob.content());
     }
     assertThat(readCount).hasValue(1);
 
     resumption.complete(new Reply(Response.getDefaultInstance()));
-    waitUntil(() -> cluster.readBlob(blob, frozen, healthy).join() != null && readCount.get() > 1);
+    waitUntil(() -> readHistory(frozen, healthy).join() != null && readCount.get() > 1);
   }
 
   @Test
@@ -147,7 +147,7 @@ class ReadTest {
     Replica degraded =
         startSilentNode(readCount, new CompletableFuture<>()).setDegraded(true).build();
     for (int attempt = 0; attempt < 10; attempt++) {
-      cluster.readBlob(blob, degraded, healthy).join();
+      readHistory(degraded, healthy).join();
     }
     assertThat(readCount).hasValue(0);
 
@@ -155,10 +155,15 @@ class ReadTest {
       Replica lost =
           startSilentNode(readCount, new CompletableFuture<>()).setFailureDomain("a").build();
       for (int attempt = 0; attempt < 4; attempt++) {
-        assertThat(cluster.readBlob(blob, lost, healthy).join()).isEqualTo(blob.content());
+        assertThat(readHistory(lost, healthy).join()).isEqualTo(blob.content());
       }
     }
     assertThat(readCount).hasValue(2);
+  }
+
+  /** Unlike a tail read, this one is not hedged. */
+  private CompletableFuture<byte[]> readHistory(Replica... nodes) {
+    return cluster.readFrames(blob.id(), blob.frames(), ReadPriority.HISTORICAL, nodes);
   }
 
   private Replica.Builder startSilentNode(AtomicInteger readCount, CompletableFuture<Reply> reply) {
@@ -184,7 +189,7 @@ class ReadTest {
     for (FakeBlobDisk busyDisk : List.of(disk, otherDisk)) {
       busyDisk.blockOperation("read 1").completeOnTimeout(null, 1500, TimeUnit.MILLISECONDS);
     }
-    assertThat(cluster.readBlob(blob, first, second).join()).isEqualTo(blob.content());
+    assertThat(readHistory(first, second).join()).isEqualTo(blob.content());
     assertThat(disk.listOperations("read").size() + otherDisk.listOperations("read").size())
         .isOne();
   }

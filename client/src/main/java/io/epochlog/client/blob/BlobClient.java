@@ -3,6 +3,7 @@ package io.epochlog.client.blob;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.epochlog.core.id.BlobId;
+import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RpcException;
@@ -40,6 +41,7 @@ public final class BlobClient {
   private final BlobClientOptions options;
   private final Map<String, NodeMonitor> monitorsByAddress = new HashMap<>();
   private final ListMultimap<String, NodeMonitor> monitorsByDomain = ArrayListMultimap.create();
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
   private int readCount;
 
   /** Creates a client with the default timeouts. */
@@ -170,6 +172,14 @@ public final class BlobClient {
   private boolean hasDomainFailed(Replica replica) {
     List<NodeMonitor> monitors = monitorsByDomain.get(replica.getFailureDomain());
     return monitors.stream().filter(NodeMonitor::hasRecentlyStalled).count() > 1;
+  }
+
+  HedgePolicy getHedgePolicy() {
+    return hedgePolicy;
+  }
+
+  EventLoop getLoop() {
+    return endpoint.getLoop();
   }
 
   NodeMonitor getMonitor(Replica replica) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends reads to one blob node and tracks its health. A busy node answers a probe at once and a
- * frozen one does not, so only a frozen node causes a second read of the same bytes.
+ * frozen one does not, so only a frozen node causes a second read of bytes that {@link HedgePolicy}
+ * does not cover.
  */
 final class NodeMonitor {
   /** A read without ranges bypasses the node's queues and disk. */
@@ -24,6 +25,9 @@ final class NodeMonitor {
 
   /** Lower latencies count as equal, so that noise does not concentrate the load on one node. */
   private static final long LATENCY_FLOOR_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** The least latency that is assumed of a node after one of its reads was hedged. */
+  private static final long OVERDUE_LATENCY_NANOS = 5 * LATENCY_FLOOR_NANOS;
 
   private static final long UNRESPONSIVE_COST = Long.MAX_VALUE;
   private static final long RECENT_STALL_NANOS = Duration.ofSeconds(60).toNanos();
@@ -54,6 +58,12 @@ final class NodeMonitor {
     long ageNanos = endpoint.getLoop().getNanoTime() - latencyMeasuredAtNanos;
     long recentNanos = ageNanos < options.penaltyDuration().toNanos() ? latencyNanos : 0;
     return (pendingReadCount + 1) * Math.max(recentNanos, LATENCY_FLOOR_NANOS);
+  }
+
+  /** Makes later reads prefer other nodes, without waiting for the reply that is overdue. */
+  void recordOverdueRead() {
+    latencyMeasuredAtNanos = endpoint.getLoop().getNanoTime();
+    latencyNanos = Math.max(latencyNanos, OVERDUE_LATENCY_NANOS);
   }
 
   boolean isUnresponsive() {

@@ -2,6 +2,7 @@ package io.epochlog.client.blob;
 
 import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.id.BlobId;
+import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ReadPriority;
@@ -33,6 +34,8 @@ final class ReplicaRead {
   private final BlobClient client;
   private final BlobId blobId;
   private final List<FrameRange> ranges;
+  private final long byteCount;
+  private final boolean mayHedge;
   private final Request request;
   private final List<Replica> untriedReplicas;
   private final List<String> causes = new ArrayList<>();
@@ -50,6 +53,8 @@ final class ReplicaRead {
     this.client = client;
     this.blobId = blobId;
     this.ranges = ranges;
+    byteCount = ranges.stream().mapToLong(FrameRange::length).sum();
+    mayHedge = priority == ReadPriority.TAIL && byteCount <= HedgePolicy.MAX_HEDGED_BYTES;
     this.request = BlobClient.createReadRequest(blobId, ranges, priority);
     this.untriedReplicas = new ArrayList<>(replicas);
   }
@@ -84,10 +89,9 @@ final class ReplicaRead {
   }
 
   private void verifyPayload(ByteBuf payload) {
-    long expectedBytes = ranges.stream().mapToLong(FrameRange::length).sum();
-    if (payload.readableBytes() != expectedBytes) {
+    if (payload.readableBytes() != byteCount) {
       throw new CorruptDataException(
-          "received " + payload.readableBytes() + " bytes; expected " + expectedBytes);
+          "received " + payload.readableBytes() + " bytes; expected " + byteCount);
     }
     int index = payload.readerIndex();
     for (FrameRange range : ranges) {
@@ -104,6 +108,7 @@ final class ReplicaRead {
   /** A stalled attempt stays pending, and wins if its reply arrives first. */
   private final class Attempt {
     private final Replica replica;
+    private final long startNanos = client.getLoop().getNanoTime();
     private boolean stalled;
 
     Attempt(Replica replica) {
@@ -112,11 +117,20 @@ final class ReplicaRead {
 
     void sendRequest() {
       pendingAttemptCount++;
+      ScheduledTask hedgeTimer =
+          mayHedge && !untriedReplicas.isEmpty()
+              ? client
+                  .getLoop()
+                  .schedule(client.getHedgePolicy().computeDelay(byteCount), this::hedgeRead)
+              : null;
       client
           .getMonitor(replica)
           .sendRead(request, this::handleStall)
           .whenComplete(
               (reply, failure) -> {
+                if (hedgeTimer != null) {
+                  hedgeTimer.cancel();
+                }
                 pendingAttemptCount--;
                 stalledAttemptCount -= stalled ? 1 : 0;
                 if (failure == null) {
@@ -129,15 +143,27 @@ final class ReplicaRead {
               });
     }
 
+    private void hedgeRead() {
+      if (!result.isDone()) {
+        client.getMonitor(replica).recordOverdueRead();
+        if (client.getHedgePolicy().tryAcquireHedge()) {
+          handleStall();
+        }
+      }
+    }
+
     private void handleStall() {
+      stalledAttemptCount += stalled ? 0 : 1;
       stalled = true;
-      stalledAttemptCount++;
       tryNextReplica();
     }
 
     private void handlePayload(ByteBuf payload) {
       try {
         verifyPayload(payload);
+        if (mayHedge && !result.isDone()) {
+          client.getHedgePolicy().recordRead(client.getLoop().getNanoTime() - startNanos);
+        }
         if (result.complete(payload)) {
           return;
         }

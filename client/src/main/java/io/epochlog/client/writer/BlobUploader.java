@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -78,6 +79,7 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
   private long maxBlobBytes;
   private Duration maxBlobAge;
   private boolean allowsIndexPages;
+  private OptionalLong lastSegmentNanos = OptionalLong.empty();
   private long queuedBytes;
   private long inFlightBytes;
   private int failedSwitchCount;
@@ -372,6 +374,10 @@ final class BlobUploader implements StandbyBlobs.Listener, AppendSender.Listener
     retireAppend(append);
     progressedSinceSwitch = true;
     failedSwitchCount = 0;
+    if (append.endsSegment) {
+      lastSegmentNanos.ifPresent(lastNanos -> policy.recordSegmentInterval(nowNanos - lastNanos));
+      lastSegmentNanos = OptionalLong.of(nowNanos);
+    }
     if (append.endsSegment && nowNanos - append.blob.rotationNanos >= 0) {
       loop.schedule(ROTATION_DELAY, () -> rotateAfterSegment(append.blob));
     }

@@ -3,6 +3,7 @@ package io.epochlog.client.writer;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import io.epochlog.client.blob.LatencyEstimator;
 import io.epochlog.rpc.Endpoint;
 import io.epochlog.rpc.proto.BlobConstraint;
 import io.epochlog.rpc.proto.Replica;
@@ -91,18 +92,24 @@ final class SlowReplicaPolicy {
 
   private static final long UNEXPLAINED_NANOS = Duration.ofSeconds(60).toNanos();
 
+  /**
+   * The two durations above are for segments this far apart. More frequent ones meet more stalls of
+   * healthy nodes, so the durations shrink in proportion, down to a tenth.
+   */
+  private static final long REFERENCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** A replica that is not silent may then lag for two retransmission timeouts in a row. */
   private static final int COMMON_CAUSE_LAG_FACTOR = 3;
 
   private final long minDelayNanos;
   private final long maxDelayNanos;
+  private final LatencyEstimator lag = new LatencyEstimator();
   private final SwitchBackoff lagBackoff = new SwitchBackoff();
   private final SwitchBackoff silenceBackoff = new SwitchBackoff();
   private final Map<String, Suspicion> suspicionsByNodeId = new TreeMap<>();
   private final Map<String, LagScore> lagScoresByNodeId = new HashMap<>();
   private long meanLatencyNanos;
-  private long meanLagNanos;
-  private long lagDeviationNanos;
+  private long meanSegmentIntervalNanos = REFERENCE_INTERVAL_NANOS;
   private long suspicionVersion;
 
   /** When this process last resumed from a pause. The lag of an earlier append says nothing. */
@@ -116,7 +123,13 @@ final class SlowReplicaPolicy {
 
   /** All writers of a new generation upload their backlog at once, and replicas lag for a while. */
   void recordWriterStart() {
-    lagDeviationNanos = Math.max(lagDeviationNanos, minDelayNanos / 2);
+    lag.raiseDeviation(minDelayNanos / 2);
+  }
+
+  /** Records the time between two consecutive segments of one writer. */
+  void recordSegmentInterval(long intervalNanos) {
+    meanSegmentIntervalNanos +=
+        (Math.min(intervalNanos, REFERENCE_INTERVAL_NANOS) - meanSegmentIntervalNanos) / 8;
   }
 
   /** Detects a pause of this process from a timer that has not run by {@code nowNanos}. */
@@ -249,9 +262,10 @@ final class SlowReplicaPolicy {
     if (suspicionsByNodeId.size() < COMMON_CAUSE_NODE_COUNT) {
       return false;
     }
+    long windowNanos = scaleToSegmentInterval(COMMON_CAUSE_WINDOW_NANOS);
     List<Suspicion> recent =
         suspicionsByNodeId.values().stream()
-            .filter(suspicion -> suspicion.isUnexplained(nowNanos))
+            .filter(suspicion -> isUnexplained(suspicion, nowNanos))
             .toList();
     for (Suspicion first : recent) {
       List<String> domains =
@@ -259,7 +273,7 @@ final class SlowReplicaPolicy {
               .filter(
                   other ->
                       other.recordedNanos - first.recordedNanos >= 0
-                          && other.recordedNanos - first.recordedNanos < COMMON_CAUSE_WINDOW_NANOS)
+                          && other.recordedNanos - first.recordedNanos < windowNanos)
               .map(other -> other.replica.getFailureDomain())
               .toList();
       if (domains.size() >= COMMON_CAUSE_NODE_COUNT && Set.copyOf(domains).size() > 1) {
@@ -267,6 +281,17 @@ final class SlowReplicaPolicy {
       }
     }
     return false;
+  }
+
+  private boolean isUnexplained(Suspicion suspicion, long nowNanos) {
+    return !suspicion.confirmed
+        && nowNanos - suspicion.recordedNanos < scaleToSegmentInterval(UNEXPLAINED_NANOS);
+  }
+
+  private long scaleToSegmentInterval(long durationNanos) {
+    return (long)
+        ((double) durationNanos
+            * Math.max(0.1, (double) meanSegmentIntervalNanos / REFERENCE_INTERVAL_NANOS));
   }
 
   /** Returns a number that changes when a node becomes suspected, or a suspected one fails. */
@@ -335,12 +360,9 @@ final class SlowReplicaPolicy {
         .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
-  /** The lag is estimated as TCP estimates the round trip for its retransmission timeout. */
   private void updateEstimates(long latencyNanos, long lagNanos) {
     meanLatencyNanos += (Math.min(latencyNanos, 2 * maxDelayNanos) - meanLatencyNanos) / 8;
-    long sampleNanos = Math.min(lagNanos, maxDelayNanos);
-    lagDeviationNanos += (Math.abs(sampleNanos - meanLagNanos) - lagDeviationNanos) / 4;
-    meanLagNanos += (sampleNanos - meanLagNanos) / 8;
+    lag.addSample(Math.min(lagNanos, maxDelayNanos));
   }
 
   /**
@@ -363,7 +385,7 @@ final class SlowReplicaPolicy {
     score.value = Math.min(2 * PERSISTENT_LAG_SCORE, score.value + 1);
     // If a whole zone is distant, its next node is as late, so each rotation delays the next.
     int suspectCount =
-        listDomains(other -> other.isUnexplained(nowNanos) && !other.replica.equals(replica))
+        listDomains(other -> isUnexplained(other, nowNanos) && !other.replica.equals(replica))
             .size();
     return score.value >= PERSISTENT_LAG_SCORE
         && nowNanos - score.startNanos
@@ -375,7 +397,7 @@ final class SlowReplicaPolicy {
     // Resending takes about as long as an append, so an earlier switch would rarely finish sooner.
     return Math.max(
         2 * meanLatencyNanos,
-        lagBackoff.extendDelay(Math.max(floorNanos, estimateMaxLagNanos()), nowNanos));
+        lagBackoff.extendDelay(Math.max(floorNanos, lag.estimateMaxNanos()), nowNanos));
   }
 
   /**
@@ -383,12 +405,8 @@ final class SlowReplicaPolicy {
    * influence. The lag allows for a replica that is distant, or often waits for a processor.
    */
   private long computeSilenceLimitNanos(long nowNanos) {
-    long expectedNanos = estimateMaxLagNanos() + Endpoint.KEEPALIVE_INTERVAL.toNanos();
+    long expectedNanos = lag.estimateMaxNanos() + Endpoint.KEEPALIVE_INTERVAL.toNanos();
     return silenceBackoff.extendDelay(Math.max(MIN_SILENCE_NANOS, expectedNanos), nowNanos);
-  }
-
-  private long estimateMaxLagNanos() {
-    return meanLagNanos + 4 * lagDeviationNanos;
   }
 
   /** The last time that a node was slow, silent or returned an error. */
@@ -415,10 +433,6 @@ final class SlowReplicaPolicy {
 
     boolean isFailure(long nowNanos) {
       return failed && nowNanos - recordedNanos < FAILURE_NANOS;
-    }
-
-    boolean isUnexplained(long nowNanos) {
-      return !confirmed && nowNanos - recordedNanos < UNEXPLAINED_NANOS;
     }
 
     long computeScore(long nowNanos) {

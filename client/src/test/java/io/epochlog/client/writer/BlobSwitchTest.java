@@ -12,6 +12,7 @@ import io.epochlog.rpc.proto.SegmentReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -164,6 +165,27 @@ class BlobSwitchTest {
 
     // Three switches show the common cause, and one blob ends at its maximum age.
     assertThat(blobIds).hasSizeLessThanOrEqualTo(5);
+  }
+
+  @Test
+  void keepsSwitchingAtShortIntervalsWhileSomeNodeIsAlwaysLate() {
+    fixture = new WriterFixture(15);
+    for (int stall = 0; stall < 8; stall++) {
+      SegmentReport report = null;
+      for (int epoch = 0; epoch < 30; epoch++) {
+        fixture.appendBlocks(1);
+        report = fixture.completeCheckpoint();
+        fixture.runForMillis(100);
+      }
+      long blobId = getBlobIds(Objects.requireNonNull(report)).get(0);
+      String nodeId = fixture.blobNodes.getReplicaNodeIds(blobId).get(stall % 3);
+      fixture.delayAppendReplies(
+          message -> Duration.ofMillis(message.sender().equals(nodeId) ? 400 : 0));
+      fixture.appendBlocks(1);
+      assertThat(getBlobIds(fixture.completeCheckpoint(Duration.ofMillis(50))))
+          .doesNotContain(blobId);
+      fixture.delayAppendReplies(message -> Duration.ZERO);
+    }
   }
 
   @Test
