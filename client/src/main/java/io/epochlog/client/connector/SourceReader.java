@@ -37,6 +37,14 @@ public interface SourceReader extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns, by split id, about how many rows are known to exist beyond those appended so far. It
+   * may omit any split. The coordinator moves splits away from a worker that is behind the others.
+   */
+  default Map<String, Long> getUnreadRowCounts() {
+    return Map.of();
+  }
+
   /** Returns, by split id, the offset that follows the rows appended so far. */
   Map<String, ByteString> getOffsets();
 

@@ -42,6 +42,7 @@ public final class Planner {
   private final int[] boundaries;
 
   private final double[] loadBefore;
+  private final Overload overload;
 
   /**
    * Creates a planner for one log.
@@ -51,6 +52,17 @@ public final class Planner {
    */
   public Planner(
       List<AvailableWorker> workers, String ownerId, int splitRangeCount, long[] vnodeLoads) {
+    this(workers, ownerId, splitRangeCount, vnodeLoads, Overload.NONE);
+  }
+
+  /** Creates a planner that also follows the measured speeds of {@code overload}. */
+  public Planner(
+      List<AvailableWorker> workers,
+      String ownerId,
+      int splitRangeCount,
+      long[] vnodeLoads,
+      Overload overload) {
+    this.overload = overload;
     this.workers = new ArrayList<>(workers);
     Collections.rotate(this.workers, ownerId.hashCode());
     this.workers.forEach(worker -> workerIndexes.put(worker.identity(), workerIndexes.size()));
@@ -121,7 +133,11 @@ public final class Planner {
 
   private GroupLayout createLayout() {
     return new GroupLayout(
-        loadBefore, workers.stream().mapToDouble(AvailableWorker::weight).toArray());
+        loadBefore,
+        workers.stream()
+            .mapToDouble(
+                worker -> worker.weight() * overload.getSpeed(worker.identity().getNodeId()))
+            .toArray());
   }
 
   private GroupLayout layOutAllUnits(int parallelism) {

@@ -2,6 +2,7 @@ package io.epochlog.coordinator.write;
 
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.plan.AvailableWorker;
+import io.epochlog.coordinator.plan.Overload;
 import io.epochlog.coordinator.plan.Planner;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Command;
@@ -32,11 +33,15 @@ final class GroupPlacement {
   /** Returning workers take most surplus groups back, so a larger surplus is merged only later. */
   private static final Duration MERGE_DELAY = Duration.ofMinutes(2);
 
+  /** Outlasts a catch-up, during which saved bytes show capacity and not input. */
+  private static final Duration LOAD_PERIOD = Duration.ofSeconds(60);
+
   private final Term term;
   private final LogState log;
   private final WriterGroups groups;
   private final WorkerRegistry workers;
-  private final VnodeLoadMeter loads;
+  private final VnodeLoadMeter storedBytes;
+  private final OverloadDetector overloads;
 
   /** The weights for which the plan was last balanced. */
   private final Map<WorkerIdentity, Double> balancedWeights = new HashMap<>();
@@ -44,7 +49,7 @@ final class GroupPlacement {
   /** The available workers, if they are known to call for no change of the plan. */
   private List<AvailableWorker> checkedWorkers = List.of();
 
-  private Set<String> overloadedNodeIds = Set.of();
+  private Overload overload = Overload.NONE;
   private boolean hasGainfulMove;
   private long lastChangeActiveNanos;
 
@@ -53,7 +58,13 @@ final class GroupPlacement {
     this.log = log;
     this.groups = groups;
     this.workers = workers;
-    loads = new VnodeLoadMeter(term, log, groups);
+    storedBytes =
+        new VnodeLoadMeter(
+            term,
+            log.getSpec().getVnodeCount(),
+            LOAD_PERIOD,
+            vnode -> log.getSaved().getStoredBytes(vnode));
+    overloads = new OverloadDetector(term, log, groups);
     getPlan().getGroupsList().stream()
         .sorted(Comparator.comparingLong(ActorGroup::getGeneration))
         .forEach(
@@ -63,10 +74,9 @@ final class GroupPlacement {
 
   /** Measures the load for the next plan. */
   void recordEpoch(List<EpochCommitter.Contribution> epoch) {
-    loads.recordEpoch(epoch);
-    if (overloadedNodeIds.isEmpty()) {
-      overloadedNodeIds = loads.takeOverloadedNodeIds();
-    }
+    storedBytes.sampleTotals();
+    Overload detected = overloads.recordEpoch(epoch, listAvailableWorkers().size());
+    overload = detected.isEmpty() ? overload : detected;
   }
 
   boolean hasAvailableWorker() {
@@ -99,7 +109,7 @@ final class GroupPlacement {
         || hasTooManyGroups(available.size())) {
       return canPlanGroups();
     }
-    if ((available.equals(checkedWorkers) && overloadedNodeIds.isEmpty()) || !canPlanGroups()) {
+    if ((available.equals(checkedWorkers) && overload.isEmpty()) || !canPlanGroups()) {
       return false;
     }
     Set<WorkerIdentity> identities =
@@ -135,7 +145,7 @@ final class GroupPlacement {
                 .collect(Collectors.toSet()));
     return describeChanges(
         getPlan().getParallelism(),
-        createPlanner(Set.of())
+        createPlanner(Overload.NONE)
             .replaceGroups(
                 getPlan(),
                 group -> groups.findOwner(PhasePlan.getGroupRange(group).start()) == null));
@@ -195,15 +205,14 @@ final class GroupPlacement {
 
   private Plan planAllGroups() {
     int parallelism = log.getSpec().getParallelism();
-    Plan plan =
-        describeChanges(parallelism, createPlanner(overloadedNodeIds).planAllGroups(parallelism));
+    Plan plan = describeChanges(parallelism, createPlanner(overload).planAllGroups(parallelism));
     recordBalance();
     return plan;
   }
 
   private List<ActorGroup> planMoves() {
     List<AvailableWorker> available = listAvailableWorkers();
-    return createPlanner(overloadedNodeIds)
+    return createPlanner(overload)
         .rebalanceGroups(
             getPlan(),
             log.getSpec().getParallelism(),
@@ -222,7 +231,7 @@ final class GroupPlacement {
 
   private void recordBalance() {
     checkedWorkers = listAvailableWorkers();
-    overloadedNodeIds = Set.of();
+    overload = Overload.NONE;
     hasGainfulMove = false;
     balancedWeights.clear();
     checkedWorkers.forEach(worker -> balancedWeights.put(worker.identity(), worker.weight()));
@@ -235,7 +244,7 @@ final class GroupPlacement {
         worker ->
             hasGroups(worker)
                 && (worker.weight() < balancedWeights.getOrDefault(worker.identity(), 0.0)
-                    || overloadedNodeIds.contains(worker.identity().getNodeId())));
+                    || overload.nodeIds().contains(worker.identity().getNodeId())));
   }
 
   /** Returns the workers that have gained weight, or that the plan could use in addition. */
@@ -282,11 +291,12 @@ final class GroupPlacement {
     return log.getWriters().getPlan();
   }
 
-  private Planner createPlanner(Set<String> overloadedIds) {
+  private Planner createPlanner(Overload plannedOverload) {
     return new Planner(
         listAvailableWorkers(),
         log.getId().toString(),
         log.getSplits().getRangeCount(),
-        loads.estimateLoads(overloadedIds));
+        plannedOverload.isEmpty() ? storedBytes.listLoads() : overloads.getLoads(),
+        plannedOverload);
   }
 }

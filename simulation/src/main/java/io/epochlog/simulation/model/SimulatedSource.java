@@ -37,6 +37,7 @@ public final class SimulatedSource {
   private final World world;
   private final Draws draws;
   private final boolean canAddSplits;
+
   private final List<SourceRow> rows = new ArrayList<>();
   private final List<Integer> offeredRowCounts = new ArrayList<>();
   private final Table<Integer, Integer, SourceRow> lastRowsBySplitAndPosition =
@@ -50,6 +51,7 @@ public final class SimulatedSource {
     this.world = world;
     this.draws = world.getDraws();
     this.canAddSplits = draws.drawChance(0.3);
+
     IntStream.range(0, splitCount).forEach(_ -> offeredRowCounts.add(0));
   }
 
@@ -224,6 +226,17 @@ public final class SimulatedSource {
         offsets.put(cursor.splitId, ByteString.copyFrom(Ints.toByteArray(cursor.lastRowId)));
       }
       return offsets;
+    }
+
+    /** Like the file source, one that can add splits does not count its rows. */
+    @Override
+    public Map<String, Long> getUnreadRowCounts() {
+      Map<String, Long> counts = new LinkedHashMap<>();
+      for (Cursor cursor : canAddSplits ? List.<Cursor>of() : cursors) {
+        counts.put(
+            cursor.splitId, (long) offeredRowCounts.get(cursor.splitIndex) - cursor.getPosition());
+      }
+      return counts;
     }
 
     @Override

@@ -86,6 +86,9 @@ final class ActorScheduler {
   /** Whether credit or the row rate has delayed a poll since the last barrier. */
   private boolean throttled;
 
+  /** The value of {@link #throttled} at the last barrier. */
+  private boolean wasThrottled;
+
   private boolean checkScheduled;
   private boolean closed;
 
@@ -130,6 +133,10 @@ final class ActorScheduler {
     return allowance.measureDemand(getElapsedNanos());
   }
 
+  synchronized boolean isThrottled() {
+    return throttled || wasThrottled;
+  }
+
   synchronized boolean hasReadyActors() {
     return !readyActors.isEmpty();
   }
@@ -165,6 +172,7 @@ final class ActorScheduler {
         queueIfUrgent(actor);
       }
     }
+    wasThrottled = throttled;
     throttled = false;
     dispatchTasks();
     return saturated;

@@ -1,6 +1,7 @@
 package io.epochlog.worker.source;
 
 import io.epochlog.client.stream.SegmentSchedule;
+import io.epochlog.client.writer.ActorWriter;
 import io.epochlog.client.writer.CoordinatorSession;
 import io.epochlog.client.writer.SegmentWriter;
 import io.epochlog.client.writer.WriterContext;
@@ -23,6 +24,7 @@ import io.epochlog.rpc.proto.WriterAssignment;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,6 +62,9 @@ final class BarrierWriter implements AutoCloseable {
 
     /** Returns the share of that limit that this writer could use, if it has been measured. */
     OptionalDouble measureRateDemand();
+
+    /** Returns {@link PollWriterRequest#getUnreadRowCountsMap}. */
+    Map<Integer, Long> countUnreadRows();
 
     /** Returns whether an actor would take rows if it had capacity. */
     boolean isWaitingForCapacity();
@@ -235,6 +240,7 @@ final class BarrierWriter implements AutoCloseable {
           .setStartStoredBytes(assignment.getStartStoredBytes())
           .addAllStages(stages.takeDueTimes())
           .setInputRejected(input.inputRejected())
+          .putAllUnreadRowCounts(listener.countUnreadRows())
           .setUnfinishedSplitCount(input.unfinishedSplitCount());
       listener.measureRateDemand().ifPresent(poll::setDemandedRowsPerSecond);
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -159,6 +160,15 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
   @Override
   public OptionalDouble measureRateDemand() {
     return scheduler.measureRateDemand();
+  }
+
+  @Override
+  public Map<Integer, Long> countUnreadRows() {
+    Map<Integer, Long> countsByVnode = new TreeMap<>();
+    if (!scheduler.isThrottled()) {
+      actors.forEach(actor -> actor.addUnreadRowCounts(countsByVnode));
+    }
+    return countsByVnode;
   }
 
   @Override

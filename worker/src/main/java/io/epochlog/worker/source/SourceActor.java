@@ -2,6 +2,7 @@ package io.epochlog.worker.source;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import io.epochlog.client.assignment.JobSources;
 import io.epochlog.client.connector.SourceReader;
@@ -68,6 +69,7 @@ final class SourceActor {
   private @Nullable SourceReader reader;
 
   private @Nullable SourcePoll runningPoll;
+  private Map<String, Long> unreadRowCounts = Map.of();
   private boolean appendPending;
 
   /** Set by an exception, so that the rows of the source polls that precede a fault are kept. */
@@ -98,6 +100,16 @@ final class SourceActor {
 
   List<SplitError> getErrors() {
     return errors;
+  }
+
+  /** Adds the rows that the last poll has left unread, by the first vnode of their split. */
+  synchronized void addUnreadRowCounts(Map<Integer, Long> countsByVnode) {
+    for (int index = 0; index < splits.size() && !unreadRowCounts.isEmpty(); index++) {
+      long count = unreadRowCounts.getOrDefault(splits.get(index).id(), 0L);
+      if (count > 0) {
+        countsByVnode.merge(splits.get(index).vnodes().start(), count, LongMath::saturatedAdd);
+      }
+    }
   }
 
   String describeSource() {
@@ -210,6 +222,7 @@ final class SourceActor {
     writer.finishAppend(poll.output);
     appendPending = false;
     splits = poll.splits;
+    unreadRowCounts = poll.unreadRowCounts;
     singlePolls &= poll.outcome != PollOutcome.DRAINED;
     if (!errors.equals(poll.errors)) {
       // The job's status has only one error.
@@ -239,6 +252,7 @@ final class SourceActor {
       LOG.warn("{}", error.message());
     }
     errors = List.of(error);
+    unreadRowCounts = Map.of();
     singlePolls = true;
   }
 

@@ -35,6 +35,7 @@ final class SourcePoll {
   List<Split> splits;
 
   PollOutcome outcome = PollOutcome.MORE_AVAILABLE;
+  Map<String, Long> unreadRowCounts = Map.of();
   int unfinishedSplitCount;
   boolean canReopenSplits;
 
@@ -62,6 +63,9 @@ final class SourcePoll {
     for (SplitError error : current.getErrors()) {
       String message = ConnectorFailures.truncateMessage(error.message());
       errors.add(new SplitError(message, error.inputRejected()));
+    }
+    if (outcome != PollOutcome.DRAINED && errors.isEmpty()) {
+      unreadRowCounts = Map.copyOf(current.getUnreadRowCounts());
     }
     unfinishedSplitCount = current.getUnfinishedSplitCount();
     canReopenSplits = current.canReopenSplits();

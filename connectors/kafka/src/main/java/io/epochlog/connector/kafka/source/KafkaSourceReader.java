@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.core.row.RowBatch;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,6 +62,18 @@ final class KafkaSourceReader implements SourceReader {
   @Override
   public boolean hasBlockedInput() {
     return partitions.stream().anyMatch(PartitionReader::isBlocked);
+  }
+
+  @Override
+  public Map<String, Long> getUnreadRowCounts() {
+    Map<String, Long> counts = new HashMap<>();
+    for (PartitionReader partition : partitions) {
+      long count = partition.countUnreadRecords();
+      if (count > 0) {
+        counts.put(partition.getSplitId(), count);
+      }
+    }
+    return counts;
   }
 
   @Override

@@ -195,6 +195,13 @@ final class PartitionReader {
     return blocked || (queue != null && position.offset() < queue.getStableOffset());
   }
 
+  /** Returns the committed records beyond this reader's position, as of the last fetch. */
+  long countUnreadRecords() {
+    return queue == null
+        ? 0
+        : Math.max(0, Math.min(endOffset, queue.getStableOffset()) - position.offset());
+  }
+
   boolean isFinished() {
     return position.offset() >= endOffset && letters.isEmpty();
   }
