@@ -6,6 +6,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,6 +36,15 @@ final class GroupLayout {
       return end - start;
     }
 
+    /** Returns a group on this one's worker that also has the units and actors of {@code other}. */
+    Group joinNeighbor(Group other) {
+      return new Group(
+          Math.min(start, other.start),
+          Math.max(end, other.end),
+          actorCount + other.actorCount,
+          workerIndex);
+    }
+
     Group withActorCount(int count) {
       return new Group(start, end, count, workerIndex);
     }
@@ -53,6 +63,9 @@ final class GroupLayout {
   private static final double MIN_UTILIZATION = 0.75;
 
   private static final double MAX_UTILIZATION = 1.1;
+
+  /** A merge may raise a worker's utilization to this multiple of the mean. */
+  private static final double MAX_MERGED_UTILIZATION = 1.25;
 
   /** A move must lower the higher of its two workers' utilizations by this part of the mean. */
   private static final double MIN_GAIN = 0.03;
@@ -108,6 +121,48 @@ final class GroupLayout {
         .sorted(Comparator.comparingDouble(this::getLoad).reversed())
         .toList()
         .forEach(this::divideAmongWorkers);
+  }
+
+  int countGroups() {
+    return groupsByStart.size();
+  }
+
+  /** Makes the groups with any of {@code units} start again on their workers. */
+  void restartGroups(BitSet units) {
+    runningGenerations.keySet().removeIf(group -> !units.get(group.start(), group.end()).isEmpty());
+  }
+
+  /**
+   * Merges adjacent groups until {@code groupCount} are left, or until each further merge would
+   * give a worker too much load.
+   */
+  void mergeGroups(int groupCount) {
+    while (groupsByStart.size() > groupCount) {
+      Group best = null;
+      double bestUtilization = MAX_MERGED_UTILIZATION * meanUtilization;
+      Group left = null;
+      for (Group right : groupsByStart.values()) {
+        for (Group absorbing : left == null ? List.<Group>of() : List.of(left, right)) {
+          Group absorbed = absorbing.equals(right) ? requireNonNull(left) : right;
+          int worker = absorbing.workerIndex();
+          double utilization =
+              absorbed.workerIndex() == worker
+                  ? 0
+                  : (workerLoads[worker] + getLoad(absorbed)) / weights[worker];
+          if (utilization < bestUtilization) {
+            best = absorbing.joinNeighbor(absorbed);
+            bestUtilization = utilization;
+          }
+        }
+        left = right;
+      }
+      if (best == null) {
+        return;
+      }
+      List.copyOf(groupsByStart.subMap(best.start(), best.end()).values())
+          .forEach(this::removeGroup);
+      addGroup(best);
+    }
   }
 
   /** Adds or removes actors. Each group must be able to keep one. */
@@ -355,12 +410,7 @@ final class GroupLayout {
           && isNew(group)) {
         removeGroup(previous);
         removeGroup(group);
-        previous =
-            new Group(
-                previous.start(),
-                group.end(),
-                previous.actorCount() + group.actorCount(),
-                group.workerIndex());
+        previous = previous.joinNeighbor(group);
         addGroup(previous);
       } else {
         previous = group;

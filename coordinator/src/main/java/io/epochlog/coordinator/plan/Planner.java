@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Plans the writer groups of one log from the available workers and the measured load. Groups and
@@ -105,30 +106,59 @@ public final class Planner {
    * Changes as few groups of {@code plan} as it can, so that they have {@code parallelism} actors
    * and run on available workers.
    *
+   * @param splitCount the log's splits; the groups of those that {@code plan} lacks are restarted
    * @param donors workers that may have too much load
    * @param receivers workers that may have too little
    */
   public List<ActorGroup> rebalanceGroups(
-      Plan plan, int parallelism, Set<WorkerIdentity> donors, Set<WorkerIdentity> receivers) {
+      Plan plan,
+      int parallelism,
+      int splitCount,
+      Set<WorkerIdentity> donors,
+      Set<WorkerIdentity> receivers) {
     if (parallelism < plan.getGroupsCount()) {
       return planAllGroups(parallelism);
     }
     GroupLayout layout = createLayout();
     plan.getGroupsList().forEach(group -> addGroup(layout, group));
+    BitSet changedUnits = new BitSet();
+    IntStream.range(plan.getSplitCount(), splitCount)
+        .forEach(splitIndex -> changedUnits.set(splitIndex % (boundaries.length - 1)));
+    layout.restartGroups(changedUnits);
     layout.changeActorCount(parallelism - plan.getParallelism());
     layout.assignWorkers();
     layout.moveLoad(indexWorkers(workerIndexes.keySet()), indexWorkers(receivers));
     layout.moveLoad(
         indexWorkers(donors), indexWorkers(Sets.difference(workerIndexes.keySet(), donors)));
     List<Group> groups = layout.listNewGroups();
-    boolean restartsAll =
-        groups.stream().mapToInt(Group::countUnits).sum() == boundaries.length - 1;
+
     boolean isTooCoarse =
         parallelism < MIN_ACTORS_PER_WORKER * workers.size()
             && !(donors.isEmpty() && receivers.isEmpty())
             && layout.findMaxUtilization()
                 > MIN_NEW_PLAN_GAIN * layOutAllUnits(parallelism).findMaxUtilization();
-    return restartsAll || isTooCoarse ? planAllGroups(parallelism) : createGroups(groups, plan);
+    return hasAllUnits(groups) || isTooCoarse
+        ? planAllGroups(parallelism)
+        : createGroups(groups, plan);
+  }
+
+  /**
+   * Merges adjacent groups of {@code plan}, and restarts no other. It plans all groups anew if more
+   * than {@code maxGroupCount} would be left.
+   */
+  public List<ActorGroup> mergeGroups(Plan plan, int maxGroupCount) {
+    GroupLayout layout = createLayout();
+    plan.getGroupsList().forEach(group -> addGroup(layout, group));
+    layout.assignWorkers();
+    layout.mergeGroups(workers.size());
+    List<Group> groups = layout.listNewGroups();
+    return hasAllUnits(groups) || layout.countGroups() > maxGroupCount
+        ? planAllGroups(plan.getParallelism())
+        : createGroups(groups, plan);
+  }
+
+  private boolean hasAllUnits(List<Group> groups) {
+    return groups.stream().mapToInt(Group::countUnits).sum() == boundaries.length - 1;
   }
 
   private GroupLayout createLayout() {

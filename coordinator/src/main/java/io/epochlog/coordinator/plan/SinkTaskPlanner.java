@@ -3,6 +3,7 @@ package io.epochlog.coordinator.plan;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
@@ -106,6 +107,37 @@ public final class SinkTaskPlanner {
         .findFirst()
         .map(sinkTasks -> colocateNeighbors(sinkTasks, loads, MAX_PREFERENCE_COST * minDuration))
         .orElseThrow();
+  }
+
+  /**
+   * Follows a change from {@code formerParallelism}. Only a shard whose number of sink tasks has to
+   * change gets new ones, and even there a sink task continues if its vnodes stay the same.
+   */
+  public List<PlannedSinkTask> rescaleSinkTasks(
+      List<PlannedSinkTask> sinkTasks, int formerParallelism, SinkSpec sink, VnodeLoads loads) {
+    SinkTaskPlanner former = new SinkTaskPlanner(workers, allVnodes.end(), "", formerParallelism);
+    ListMultimap<Integer, PlannedSinkTask> running =
+        Multimaps.index(sinkTasks, PlannedSinkTask::shardIndex);
+    List<PlannedSinkTask> fresh = planSinkTasks(sink, loads);
+    int[] maxCounts = countMaxSinkTasks(sink);
+    List<PlannedSinkTask> next = new ArrayList<>();
+    Multimaps.asMap(Multimaps.index(fresh, PlannedSinkTask::shardIndex))
+        .forEach(
+            (shard, planned) -> {
+              if (running.get(shard).size() <= maxCounts[shard]
+                  && countSinkTasks(sink, shard, slotCount)
+                      == former.countSinkTasks(sink, shard, slotCount)) {
+                next.addAll(running.get(shard));
+              } else {
+                Map<VnodeRange, PlannedSinkTask> byRange =
+                    Maps.uniqueIndex(running.get(shard), PlannedSinkTask::vnodes);
+                planned.forEach(
+                    sinkTask -> next.add(byRange.getOrDefault(sinkTask.vnodes(), sinkTask)));
+              }
+            });
+    return next.equals(fresh)
+        ? fresh
+        : reassignSinkTasks(next, sinkTask -> sinkTask.generation() == 0, loads);
   }
 
   /**

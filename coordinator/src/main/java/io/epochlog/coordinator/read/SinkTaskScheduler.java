@@ -33,8 +33,9 @@ import java.util.stream.Collectors;
  * keeps running.
  *
  * <ol>
- *   <li>All sink tasks are planned when there are none, when the parallelism changes, or when they
- *       exceed their memory or differ from their {@link ConnectionLimit}.
+ *   <li>All sink tasks are planned when there are none, or when they exceed their memory or differ
+ *       from their {@link ConnectionLimit}.
+ *   <li>A change of the parallelism replaces those of the shards that get more or fewer.
  *   <li>A sink task whose worker is gone, or that has failed, moves at once.
  *   <li>During a catch-up, {@link CatchUpBalancer} moves vnodes away from the last sink tasks.
  *   <li>While no sink task would lose much work, all are planned again if that is clearly better:
@@ -184,10 +185,11 @@ final class SinkTaskScheduler {
       workers = available;
       workersChangedActiveNanos = term.getActiveNanos();
     }
-    boolean needsPlan =
-        sessions.isEmpty() || sink.getReaders().getPlan().getParallelism() != parallelism;
+    boolean needsPlan = sessions.isEmpty();
+    int formerParallelism = sink.getReaders().getPlan().getParallelism();
     if (!workersChanged
         && !needsPlan
+        && formerParallelism == parallelism
         && sessions.stream().noneMatch(SinkTaskSession::hasFailed)
         && !term.hasElapsed(lastReviewActiveNanos, Duration.ofMillis(reviewIntervalMillis))) {
       return Optional.empty();
@@ -222,9 +224,14 @@ final class SinkTaskScheduler {
             sessions,
             session -> session.hasFailed() || !identities.contains(session.getSinkTask().worker()));
     List<PlannedSinkTask> next;
-    if (needsPlan || sinkTaskLimit.needsReplan(term.getActiveNanos())) {
+    if (needsPlan
+        || sinkTaskLimit.needsReplan(term.getActiveNanos())
+        || (formerParallelism != parallelism && !lost.isEmpty())) {
       next = planner.planSinkTasks(spec, estimateLoads(commitShare));
       needsSpread = false;
+    } else if (formerParallelism != parallelism) {
+      next =
+          planner.rescaleSinkTasks(sinkTasks, formerParallelism, spec, estimateLoads(commitShare));
     } else if (!lost.isEmpty()) {
       next = planner.reassignSinkTasks(sinkTasks, lost::contains, estimateLoads(commitShare));
     } else {
@@ -233,7 +240,7 @@ final class SinkTaskScheduler {
               .orElseGet(() -> improvePlan(sessions, planner, spec, commitShare));
     }
     PhaseKind kind = sessions.isEmpty() || !lost.isEmpty() ? PhaseKind.RECOVERY : PhaseKind.RESCALE;
-    return next.equals(sinkTasks)
+    return next.equals(sinkTasks) && formerParallelism == parallelism
         ? Optional.empty()
         : Optional.of(new Change(planner.createPlan(spec, next), kind));
   }

@@ -24,10 +24,10 @@ import java.util.stream.Collectors;
 
 /** Decides which groups of one log run where, and replicates each change. */
 final class GroupPlacement {
-  /** At this many groups for each worker, a new plan merges them after the next checkpoint. */
+  /** At this many groups for each worker, they are merged after the next checkpoint. */
   private static final int MAX_GROUPS_PER_WORKER = 6;
 
-  /** A smaller surplus than this, or than half of the workers, is not worth a restart of all. */
+  /** A smaller surplus than this, or than half of the workers, is not worth any restart. */
   private static final int MAX_SURPLUS_GROUP_COUNT = 6;
 
   /** Returning workers take most surplus groups back, so a larger surplus is merged only later. */
@@ -90,15 +90,18 @@ final class GroupPlacement {
 
   /** Returns whether the groups of the plan have the log's present splits and columns. */
   boolean coversSplitsAndColumns() {
-    return getPlan().getColumnCount() == log.getSpec().getSchema().getColumnsCount()
-        && getPlan().getSplitCount() == log.getSplits().getSplitCount();
+    return coversColumns() && getPlan().getSplitCount() == log.getSplits().getSplitCount();
+  }
+
+  boolean coversColumns() {
+    return getPlan().getColumnCount() == log.getSpec().getSchema().getColumnsCount();
   }
 
   /** Returns whether some groups can go on while others are replaced. */
   boolean canContinueGroups() {
     return term.getState().getFeatureLevel().isAtLeast(FeatureLevel.V0_6)
         && groups.isPlanCurrent()
-        && coversSplitsAndColumns();
+        && coversColumns();
   }
 
   /** Returns whether {@link #planRescale} should follow the next checkpoint. */
@@ -145,6 +148,7 @@ final class GroupPlacement {
                 .collect(Collectors.toSet()));
     return describeChanges(
         getPlan().getParallelism(),
+        getPlan().getSplitCount(),
         createPlanner(Overload.NONE)
             .replaceGroups(
                 getPlan(),
@@ -153,10 +157,22 @@ final class GroupPlacement {
 
   /** Plans the groups that replace running ones. There are none if no move gains anything now. */
   Plan planRescale() {
-    if (!canContinueGroups() || hasTooManyGroups(listAvailableWorkers().size())) {
+    if (!canContinueGroups()) {
       return planAllGroups();
     }
-    Plan changes = describeChanges(log.getSpec().getParallelism(), planMoves());
+    int workerCount = listAvailableWorkers().size();
+    if (hasTooManyGroups(workerCount)) {
+      lastChangeActiveNanos = term.getActiveNanos();
+      return describeChanges(
+          getPlan().getParallelism(),
+          getPlan().getSplitCount(),
+          createPlanner(Overload.NONE)
+              .mergeGroups(
+                  getPlan(), MAX_GROUPS_PER_WORKER / 2 * workerCount + MAX_SURPLUS_GROUP_COUNT));
+    }
+    Plan changes =
+        describeChanges(
+            log.getSpec().getParallelism(), log.getSplits().getSplitCount(), planMoves());
     recordBalance();
     return changes;
   }
@@ -205,7 +221,11 @@ final class GroupPlacement {
 
   private Plan planAllGroups() {
     int parallelism = log.getSpec().getParallelism();
-    Plan plan = describeChanges(parallelism, createPlanner(overload).planAllGroups(parallelism));
+    Plan plan =
+        describeChanges(
+            parallelism,
+            log.getSplits().getSplitCount(),
+            createPlanner(overload).planAllGroups(parallelism));
     recordBalance();
     return plan;
   }
@@ -216,15 +236,17 @@ final class GroupPlacement {
         .rebalanceGroups(
             getPlan(),
             log.getSpec().getParallelism(),
+            log.getSplits().getSplitCount(),
             findDonors(available),
             findReceivers(available));
   }
 
-  private Plan describeChanges(int parallelism, List<ActorGroup> newGroups) {
+  /** Every group has its share of the first {@code splitCount} splits, and a new one of all. */
+  private Plan describeChanges(int parallelism, int splitCount, List<ActorGroup> newGroups) {
     return Plan.newBuilder()
         .setParallelism(parallelism)
         .setColumnCount(log.getSpec().getSchema().getColumnsCount())
-        .setSplitCount(log.getSplits().getSplitCount())
+        .setSplitCount(splitCount)
         .addAllGroups(newGroups)
         .build();
   }

@@ -382,7 +382,7 @@ public final class WriterController implements WriteProtocol {
         generation -> {
           boolean isNewPlan = !groups.hasLiveGroup();
           if (log.getWriters().getGeneration().value() != generation
-              || !(isNewPlan || placement.coversSplitsAndColumns())) {
+              || !(isNewPlan || placement.coversColumns())) {
             failAllGroups("a change of the job replaced the generation");
             return;
           }

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.coordinator.phase.PhasePlan;
 import io.epochlog.coordinator.proto.ActorGroup;
 import io.epochlog.coordinator.proto.Plan;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -73,6 +75,48 @@ class GroupMoveTest {
   }
 
   @Test
+  void restartsOnlyTheGroupsThatGetAddedSplits() {
+    applyChanges(400, createPlanner().planAllGroups(400));
+
+    assertThat(createPlanner().rebalanceGroups(plan, 400, SPLIT_COUNT + 41, Set.of(), Set.of()))
+        .map(PhasePlan::getGroupRange)
+        .containsExactly(new VnodeRange(0, 400), new VnodeRange(400, 800));
+  }
+
+  @Test
+  void mergesSmallGroupsWithoutRestartingDistantOnesOrOverloadingAWorker() {
+    workers.clear();
+    workers.addAll(createWorkers(40));
+    applyChanges(400, createPlanner().planAllGroups(400));
+    for (int count = 0; count < 8; count++) {
+      replaceGroupsOf(workers.remove(3 * count));
+    }
+    List<ActorGroup> former = plan.getGroupsList();
+
+    applyChanges(400, createPlanner().mergeGroups(plan, 100));
+
+    assertThat(plan.getGroupsCount()).isLessThan(former.size() - 10);
+    assertThat(plan.getGroupsList()).filteredOn(former::contains).hasSizeGreaterThan(10);
+    assertThat(workers)
+        .allMatch(worker -> countActors(worker.identity()) <= 1.25 * 400 / workers.size());
+  }
+
+  @Test
+  void leavesASlowWorkerWhatItsMeasuredSpeedAllows() {
+    applyChanges(400, createPlanner().planAllGroups(400));
+    WorkerIdentity slow = plan.getGroups(4).getWorker();
+    Overload overload = new Overload(Set.of(slow.getNodeId()), Map.of(slow.getNodeId(), 0.25));
+
+    List<ActorGroup> changes =
+        new Planner(workers, "log", splitCount, loads, overload)
+            .rebalanceGroups(plan, 400, splitCount, Set.of(slow), Set.of());
+
+    applyChanges(400, changes);
+    assertThat(changes).flatMap(ActorGroup::getActorsList).hasSize(40);
+    assertThat(countActors(slow)).isBetween(8, 12);
+  }
+
+  @Test
   void leavesAHotSplitAloneOnItsWorker() {
     applyChanges(400, createPlanner().planAllGroups(400));
     ActorGroup hot = plan.getGroups(4);
@@ -119,6 +163,8 @@ class GroupMoveTest {
             new AvailableWorker(
                 returning, 1, 0, random.nextBoolean() ? 1 : random.nextDouble(0.1, 1)));
         rebalanceGroups(plan.getParallelism(), Set.of(), Set.of(returning));
+      } else if (random.nextInt(4) == 0) {
+        applyChanges(plan.getParallelism(), createPlanner().mergeGroups(plan, 20));
       } else {
         rebalanceGroups(random.nextInt(1, 80), Set.of(workers.getFirst().identity()), Set.of());
       }
@@ -134,6 +180,13 @@ class GroupMoveTest {
     }
   }
 
+  private int countActors(WorkerIdentity worker) {
+    return plan.getGroupsList().stream()
+        .filter(group -> group.getWorker().equals(worker))
+        .mapToInt(ActorGroup::getActorsCount)
+        .sum();
+  }
+
   private List<ActorGroup> replaceGroupsOf(AvailableWorker lost) {
     return applyChanges(
         plan.getParallelism(),
@@ -143,7 +196,8 @@ class GroupMoveTest {
   private List<ActorGroup> rebalanceGroups(
       int parallelism, Set<WorkerIdentity> donors, Set<WorkerIdentity> receivers) {
     return applyChanges(
-        parallelism, createPlanner().rebalanceGroups(plan, parallelism, donors, receivers));
+        parallelism,
+        createPlanner().rebalanceGroups(plan, parallelism, splitCount, donors, receivers));
   }
 
   private List<ActorGroup> applyChanges(int parallelism, List<ActorGroup> changes) {
@@ -157,6 +211,7 @@ class GroupMoveTest {
     plan =
         Plan.newBuilder()
             .setParallelism(parallelism)
+            .setSplitCount(splitCount)
             .addAllGroups(
                 Stream.concat(
                         kept,
