@@ -73,3 +73,27 @@ These runs show no gain in latency: the old switch already coped with such coars
 With four blob nodes, `fault-test failover` gave at most 141 ms in four kills and 151 ms in four freezes. No node was excluded in 30 s with 500 ms for every fsync on every disk, nor in four minutes with the whole cluster saturated on three cores. With one lossy worker, only that worker was.
 
 Two simulated seeds with every disk slow did exclude a node: its probes queued behind each other and behind appends, while its peers were idle. A probe no longer counts against a suspected node when its peers need over 100 ms for each write.
+
+## At a 100 ms interval
+
+The rules above were tuned to one checkpoint a second, and to a bound of 500 ms. A row that must reach its sink within 250 ms showed two gaps:
+
+- **A tail read waited 500 ms for a paused node,** because only a failed probe sent it elsewhere. `HedgePolicy` now sends a tail read of up to 1 MiB to the next replica after 10 ms, or after the usual latency plus four deviations. Later reads avoid that node for 5 s. Hedges are limited to a tenth of the reads.
+- **Ordinary stalls looked like a common cause.** Ten times as many appends meet ten times as many stalls, so three nodes within 20 s were the rule, and the writer then waited 300 ms for a silent node and 900 ms for a slow disk. The window and its expiry now shrink with the interval between a writer's segments, down to a tenth.
+
+`epochlog bench` with the generator, 20,000 rows/s, 3 workers, 9 blob nodes, PostgreSQL and two Valkey shards at a 100 ms interval, for 50 s on six cores of a machine with a load average of 25 to 56. The wait was unlimited, so every row paid for every writer. **One run each, not interleaved.** The longest checkpoint shows the write side's share, and the rest of the freshness is the read side's.
+
+| Fault of a random blob node | Version | Longest checkpoint, ms | Valkey's freshness: p50, p99, p99.9 of the worst 10 s, ms |
+|---|---|---|---|
+| None | Before | 37 | 99, 157, 216 |
+| | After | 29 | 95, 153, 234 |
+| Paused for 300 to 800 ms every 2.5 s | Before | 324 | 107, 415, 873 |
+| | After | 26 | 94, 151, 217 |
+| Paused for 60 ms every 0.4 s; and 400 ms for each fsync, on another node every 3 s | Before | 1,210 | 351, 1,654, 1,905 |
+| | After | 120 | 98, 187, 308 |
+
+In the last run PostgreSQL's worst window had 522 ms; the cause was not found.
+
+Two suspicions were wrong, by reading the code. The leader confirms a replica from its acknowledgement, and waits for a heartbeat only after a restart or damage. A sink task belongs to one shard and has its own threads and connection, and an epoch without a late group's segment is complete for it.
+
+Preferring replicas with an open connection was not built: a hedge also covers a slow handshake, unless all three are new.

@@ -38,6 +38,7 @@ import io.epochlog.rpc.proto.SegmentReport;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateJobRequest;
+import io.epochlog.rpc.proto.UpdateSinkRequest;
 import io.epochlog.rpc.proto.VnodeRangeMessage;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
@@ -111,6 +112,14 @@ class StaleReportsIT {
       runStartPhases(PhaseKind.RECOVERY, ACTOR_COUNT);
       runCheckpoint(ACTOR_COUNT, _ -> false);
       runSinkCommit();
+      // Sink tasks restart only if their number changes.
+      admin.updateSink(
+          UpdateSinkRequest.newBuilder()
+              .setJobName(TestCluster.JOB_NAME)
+              .setSinkName("lake")
+              .setParallelism(1)
+              .build());
+      await().atMost(TIMEOUT).until(() -> getReaderActors().size() == 1);
       admin.updateJob(
           UpdateJobRequest.newBuilder()
               .setJobName(TestCluster.JOB_NAME)
