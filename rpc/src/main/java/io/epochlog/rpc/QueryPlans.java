@@ -1,5 +1,7 @@
 package io.epochlog.rpc;
 
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -14,9 +16,13 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Derives the properties of a sink's rows from its stored query. */
 public final class QueryPlans {
+  /** The type of an intermediate number, whose precision and scale vary by row. */
+  public static final String NUMERIC_TYPE = "numeric";
+
   private QueryPlans() {}
 
   /** Returns the schema of the rows that {@code sink} of {@code job} gets. */
@@ -75,11 +81,50 @@ public final class QueryPlans {
     return Optional.of(column.getValue());
   }
 
-  /** Returns the type of {@code value}, which is a column or a time bucket. */
+  /** Returns the type of {@code value}, which is no condition and has no {@link #NUMERIC_TYPE}. */
   public static ColumnType getType(QueryExpression value, Schema logSchema) {
-    return value.getOperator() == QueryExpression.Operator.COLUMN
-        ? logSchema.getColumn(value.getColumnIndex()).type()
-        : ColumnType.TIMESTAMP;
+    if (value.getOperator() == QueryExpression.Operator.COLUMN) {
+      return logSchema.getColumn(value.getColumnIndex()).type();
+    }
+    return value.getType().isEmpty() ? ColumnType.TIMESTAMP : ColumnType.parse(value.getType());
+  }
+
+  /** Returns {@code expression} and all that it contains. */
+  public static Stream<QueryExpression> streamNodes(QueryExpression expression) {
+    return Streams.stream(
+        Traverser.forTree(QueryExpression::getOperandsList).depthFirstPreOrder(expression));
+  }
+
+  /** Returns the filter of {@code plan}, and the values and filters of its planned columns. */
+  public static List<QueryExpression> listExpressions(QueryPlan plan) {
+    List<QueryExpression> expressions = new ArrayList<>();
+    if (plan.hasFilter()) {
+      expressions.add(plan.getFilter());
+    }
+    for (QueryColumn column : plan.getColumnsList()) {
+      if (column.hasValue()) {
+        expressions.add(column.getValue());
+      }
+      if (column.hasFilter()) {
+        expressions.add(column.getFilter());
+      }
+    }
+    return expressions;
+  }
+
+  /** Returns whether {@code expression} has an operator that needs feature level 0.6. */
+  public static boolean hasFunctions(QueryExpression expression) {
+    return streamNodes(expression).anyMatch(node -> !node.getType().isEmpty());
+  }
+
+  /** Names the part of {@code plan} that needs feature level 0.6, if it has one. */
+  public static Optional<String> findLevel06Feature(QueryPlan plan) {
+    if (plan.getColumnsList().stream().anyMatch(column -> column.getStateIndexesCount() > 0)) {
+      return Optional.of("an average, a variance or an aggregate with ORDER BY");
+    }
+    return listExpressions(plan).stream().anyMatch(QueryPlans::hasFunctions)
+        ? Optional.of("an expression in a query")
+        : Optional.empty();
   }
 
   /** Returns whether {@code sink} gets the columns that are added to its log. */
@@ -103,11 +148,10 @@ public final class QueryPlans {
       List<QueryColumn> columns =
           listColumns(sink.getQuery(), Schemas.fromMessage(job.getSchema()));
       for (int index = 0; index < columns.size(); index++) {
-        QueryExpression value = columns.get(index).getValue();
-        while (value.getOperandsCount() > 0) {
-          value = value.getOperands(0);
-        }
-        indexes.set(index, value.getColumnIndex() >= job.getInitialColumnCount());
+        indexes.set(
+            index,
+            streamNodes(columns.get(index).getValue())
+                .anyMatch(node -> node.getColumnIndex() >= job.getInitialColumnCount()));
       }
     }
     return indexes;
@@ -115,7 +159,7 @@ public final class QueryPlans {
 
   /**
    * Returns whether two sinks of {@code job} have no query, or queries that differ only in their
-   * spelling and their retraction policy.
+   * spelling, their retraction policy and the version of their time zones.
    */
   public static boolean haveSameQuery(JobSpec job, ConnectorSpec first, ConnectorSpec second) {
     if (!first.hasQuery() || !second.hasQuery()) {
@@ -127,8 +171,8 @@ public final class QueryPlans {
   }
 
   /**
-   * Returns {@code next} with the columns as they were first planned, or nothing if its query
-   * differs.
+   * Returns {@code next} with the columns and time zones as they were first planned, or nothing if
+   * its query differs.
    */
   public static Optional<SinkSpec> continueQuery(JobSpec job, SinkSpec current, SinkSpec next) {
     if (!haveSameQuery(job, current.getConnector(), next.getConnector())) {
@@ -142,6 +186,8 @@ public final class QueryPlans {
           .getQueryBuilder()
           .clearColumns()
           .addAllColumns(stored.getColumnsList())
+          .clearTimeZones()
+          .addAllTimeZones(stored.getTimeZonesList())
           .setFirstAddedColumn(stored.getFirstAddedColumn());
     }
     return Optional.of(continued.build());
@@ -170,6 +216,7 @@ public final class QueryPlans {
     QueryPlan.Builder normalized =
         plan.toBuilder()
             .clearText()
+            .clearTimeZones()
             .clearColumns()
             .addAllColumns(columns)
             .setFirstAddedColumn(Integer.signum(plan.getFirstAddedColumn()))

@@ -2,7 +2,6 @@ package io.epochlog.client.query;
 
 import io.epochlog.client.query.ValueComparators.ConstantComparator;
 import io.epochlog.client.query.ValueComparators.VectorComparator;
-import io.epochlog.client.query.ValueExpression.Values;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
@@ -10,14 +9,18 @@ import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.QueryExpression;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds the expressions of a plan to the columns of the batches that are read.
  *
  * @param inputSchema the columns of those batches, which may be fewer than the log's
- * @param maxRowCount the most rows of one evaluation
+ * @param zones the plan's time zones by name
  */
-record ExpressionCompiler(Schema logSchema, Schema inputSchema, int maxRowCount) {
+record ExpressionCompiler(
+    Schema logSchema, Schema inputSchema, Map<String, ZoneOffsets> zones, EvaluationState state) {
   /** A test of a value that is not null. */
   private interface ValuePredicate {
     boolean testValue(ColumnVector values, int row);
@@ -27,12 +30,37 @@ record ExpressionCompiler(Schema logSchema, Schema inputSchema, int maxRowCount)
     return switch (value.getOperator()) {
       case COLUMN -> {
         int index = inputSchema.findColumnIndex(logSchema.getColumn(value.getColumnIndex()).name());
-        yield (rows, fromRow, rowCount) -> new Values(rows.getColumn(index), fromRow);
+        yield (rows, fromRow, rowCount) -> new Values(rows.getColumn(index), fromRow, null);
       }
       case BIN_MICROSECONDS, BIN_MONTHS ->
-          new TimeBucket(value, compileValue(value.getOperands(0)));
-      default -> throw createOperatorError(value, "a value");
+          new TimeBucket(value, compileValue(value.getOperands(0)), state);
+      case UNRECOGNIZED -> throw createOperatorError(value, "a value");
+      default -> new FunctionCompiler(this).compileFunction(value);
     };
+  }
+
+  /** Returns the type of {@code value}, or null for numeric. */
+  @Nullable ColumnType findType(QueryExpression value) {
+    return value.getType().equals(QueryPlans.NUMERIC_TYPE)
+        ? null
+        : QueryPlans.getType(value, logSchema);
+  }
+
+  ZoneOffsets getZone(String name) {
+    return Objects.requireNonNull(zones.get(name), name);
+  }
+
+  /** A numeric is compared only with exact numbers. */
+  ValueComparators.RowComparator createComparator(QueryExpression first, QueryExpression second) {
+    ColumnType firstType = findType(first);
+    ColumnType secondType = findType(second);
+    if (firstType == null || secondType == null) {
+      return Numerics::compareNumbers;
+    }
+    VectorComparator comparator = ValueComparators.createComparator(firstType, secondType);
+    return (left, right, index) ->
+        comparator.compareValues(
+            left.vector(), left.firstIndex() + index, right.vector(), right.firstIndex() + index);
   }
 
   Condition compileCondition(QueryExpression condition) {
@@ -61,29 +89,24 @@ record ExpressionCompiler(Schema logSchema, Schema inputSchema, int maxRowCount)
 
   private Condition compileComparison(QueryExpression comparison, int expectedSign) {
     ValueExpression left = compileValue(comparison.getOperands(0));
-    ColumnType leftType = QueryPlans.getType(comparison.getOperands(0), logSchema);
     QueryExpression second = comparison.getOperands(1);
     if (second.getOperator() == QueryExpression.Operator.CONSTANT) {
+      ColumnType leftType = QueryPlans.getType(comparison.getOperands(0), logSchema);
       ConstantComparator comparator = ValueComparators.createComparator(leftType, second);
       return compilePredicate(
           left,
           (values, row) -> Integer.signum(comparator.compareValue(values, row)) == expectedSign);
     }
     ValueExpression right = compileValue(second);
-    VectorComparator comparator =
-        ValueComparators.createComparator(leftType, QueryPlans.getType(second, logSchema));
+    ValueComparators.RowComparator comparator = createComparator(comparison.getOperands(0), second);
     return (rows, fromRow, rowCount, results) -> {
       Values leftValues = left.evaluateValues(rows, fromRow, rowCount);
       Values rightValues = right.evaluateValues(rows, fromRow, rowCount);
       for (int index = 0; index < rowCount; index++) {
-        int leftRow = leftValues.firstIndex() + index;
-        int rightRow = rightValues.firstIndex() + index;
-        if (leftValues.vector().isNull(leftRow) || rightValues.vector().isNull(rightRow)) {
+        if (leftValues.isNull(index) || rightValues.isNull(index)) {
           results[index] = Condition.UNKNOWN;
         } else {
-          int order =
-              comparator.compareValues(
-                  leftValues.vector(), leftRow, rightValues.vector(), rightRow);
+          int order = comparator.compareValues(leftValues, rightValues, index);
           results[index] = convertBoolean(Integer.signum(order) == expectedSign);
         }
       }
@@ -138,7 +161,7 @@ record ExpressionCompiler(Schema logSchema, Schema inputSchema, int maxRowCount)
     return (rows, fromRow, rowCount, results) -> {
       Values values = operand.evaluateValues(rows, fromRow, rowCount);
       for (int index = 0; index < rowCount; index++) {
-        results[index] = convertBoolean(values.vector().isNull(values.firstIndex() + index));
+        results[index] = convertBoolean(values.isNull(index));
       }
     };
   }
@@ -156,10 +179,18 @@ record ExpressionCompiler(Schema logSchema, Schema inputSchema, int maxRowCount)
     List<Condition> operands =
         connective.getOperandsList().stream().map(this::compileCondition).toList();
     boolean isAnd = connective.getOperator() == QueryExpression.Operator.AND;
-    byte[] operandResults = new byte[maxRowCount];
+    byte[] operandResults = new byte[state.getMaxRowCount()];
+    // An operand cannot fail for a row that the preceding ones have decided.
+    byte[] undecidedRows = QueryPlans.hasFunctions(connective) ? operandResults.clone() : null;
+    byte decision = convertBoolean(!isAnd);
     return (rows, fromRow, rowCount, results) -> {
+      byte[] outerMask = state.mask;
       Arrays.fill(results, 0, rowCount, convertBoolean(isAnd));
       for (Condition operand : operands) {
+        for (int index = 0; undecidedRows != null && index < rowCount; index++) {
+          undecidedRows[index] = results[index] == decision ? Condition.FALSE : outerMask[index];
+        }
+        state.mask = undecidedRows == null ? outerMask : undecidedRows;
         operand.testRows(rows, fromRow, rowCount, operandResults);
         for (int index = 0; index < rowCount; index++) {
           byte result = operandResults[index];
@@ -167,6 +198,7 @@ record ExpressionCompiler(Schema logSchema, Schema inputSchema, int maxRowCount)
               (byte) (isAnd ? Math.min(results[index], result) : Math.max(results[index], result));
         }
       }
+      state.mask = outerMask;
     };
   }
 

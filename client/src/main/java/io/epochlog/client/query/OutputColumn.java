@@ -1,6 +1,5 @@
 package io.epochlog.client.query;
 
-import io.epochlog.client.query.ValueExpression.Values;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.ValueOrder;
@@ -14,12 +13,21 @@ final class OutputColumn {
   private final boolean isGroupColumn;
   private final @Nullable ValueExpression value;
   private final @Nullable Condition filter;
+  private final EvaluationState state;
+  private final String location;
 
   OutputColumn(QueryColumn column, boolean isGrouped, ExpressionCompiler compiler) {
     isCount = column.getAggregate() == QueryColumn.Aggregate.COUNT;
     isGroupColumn = isGrouped && column.getAggregate() == QueryColumn.Aggregate.NONE;
     value = column.hasValue() ? compiler.compileValue(column.getValue()) : null;
     filter = column.hasFilter() ? compiler.compileCondition(column.getFilter()) : null;
+    state = compiler.state();
+    location = "column " + column.getName();
+  }
+
+  /** Names this column in an error. */
+  String getLocation() {
+    return location;
   }
 
   /** Writes the values of the selected rows to the first rows of {@code output}. */
@@ -30,11 +38,23 @@ final class OutputColumn {
     } else {
       filter.testRows(rows, selected.fromRow, selected.inputCount, present);
     }
-    if (value == null) {
+    if (value == null && isCount) {
       writeCounts(selected, output);
       return;
     }
+    if (value == null) {
+      for (int row = 0; row < selected.count; row++) {
+        output.setNull(row);
+      }
+      return;
+    }
+    byte[] outerMask = state.mask;
+    if (filter != null) {
+      Condition.intersectRows(present, outerMask, selected.inputCount);
+      state.mask = present;
+    }
     Values values = value.evaluateValues(rows, selected.fromRow, selected.inputCount);
+    state.mask = outerMask;
     boolean mayHaveNulls = values.vector().mayHaveNulls();
     for (int index = 0; mayHaveNulls && index < selected.inputCount; index++) {
       if (values.vector().isNull(values.firstIndex() + index)) {

@@ -12,6 +12,14 @@ public interface QueryEvaluator {
      * row, with its vnode, epoch and sequence. {@code output} may be empty, and is reused.
      */
     void acceptOutput(RowBatch output, int fromRow, int toRow) throws SinkException;
+
+    /**
+     * Takes the input row at {@code row}, for which an expression has failed, in the place of its
+     * output. Unless this throws {@code error}, the evaluation continues with the next row.
+     */
+    default void rejectRow(RowBatch input, int row, SinkException error) throws SinkException {
+      throw error;
+    }
   }
 
   /**

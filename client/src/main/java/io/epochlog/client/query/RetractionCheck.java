@@ -4,6 +4,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.core.row.ShortestDecimals;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
@@ -70,6 +71,7 @@ final class RetractionCheck {
           switch (column.getAggregate()) {
             case MIN -> "min cannot subtract a value";
             case MAX -> "max cannot subtract a value";
+            case ORDERED -> "an aggregate with ORDER BY cannot restore the previous value";
             case SUM -> isFinite(values, row) ? null : "sum cannot subtract NaN or infinity";
             default -> null;
           };
@@ -141,6 +143,7 @@ final class RetractionCheck {
     return switch (values.getDefinition().type().kind()) {
       case FLOAT32 -> Float.isFinite(values.getFloat(row));
       case FLOAT64 -> Double.isFinite(values.getDouble(row));
+      case STRING -> ShortestDecimals.isFiniteText(values, row);
       default -> true;
     };
   }

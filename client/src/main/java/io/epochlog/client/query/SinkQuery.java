@@ -5,14 +5,11 @@ import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.ConnectorSpec;
-import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.QueryPlan;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What one sink reads of a log, and what it gets. Without a query that is every row. Immutable. */
 public final class SinkQuery {
@@ -52,8 +49,7 @@ public final class SinkQuery {
         && !deletesFilteredKeys()
         && !logSchema
             .key()
-            .containsAll(
-                listColumnNames(new ArrayDeque<>(List.of(sink.getQuery().getFilter())), logSchema));
+            .containsAll(listColumnNames(List.of(sink.getQuery().getFilter()), logSchema));
   }
 
   /** Creates an evaluator with scratch memory of its own. */
@@ -70,31 +66,21 @@ public final class SinkQuery {
   }
 
   private static ColumnSelection selectReadColumns(QueryPlan plan, Schema logSchema) {
-    Deque<QueryExpression> pending = new ArrayDeque<>();
-    if (plan.hasFilter()) {
-      pending.add(plan.getFilter());
-    }
-    for (QueryColumn column : QueryPlans.listColumns(plan, logSchema)) {
-      if (column.hasValue()) {
-        pending.add(column.getValue());
-      }
-      if (column.hasFilter()) {
-        pending.add(column.getFilter());
-      }
-    }
-    return ColumnSelection.selectColumns(logSchema, listColumnNames(pending, logSchema));
+    List<QueryExpression> expressions =
+        QueryPlans.listExpressions(
+            plan.toBuilder()
+                .clearColumns()
+                .addAllColumns(QueryPlans.listColumns(plan, logSchema))
+                .build());
+    return ColumnSelection.selectColumns(logSchema, listColumnNames(expressions, logSchema));
   }
 
-  /** Empties {@code pending}, and returns the log columns that its expressions read. */
-  private static Set<String> listColumnNames(Deque<QueryExpression> pending, Schema logSchema) {
-    Set<String> names = new HashSet<>();
-    while (!pending.isEmpty()) {
-      QueryExpression expression = pending.remove();
-      if (expression.getOperator() == QueryExpression.Operator.COLUMN) {
-        names.add(logSchema.getColumn(expression.getColumnIndex()).name());
-      }
-      pending.addAll(expression.getOperandsList());
-    }
-    return names;
+  /** Returns the log columns that {@code expressions} read. */
+  private static Set<String> listColumnNames(List<QueryExpression> expressions, Schema logSchema) {
+    return expressions.stream()
+        .flatMap(QueryPlans::streamNodes)
+        .filter(node -> node.getOperator() == QueryExpression.Operator.COLUMN)
+        .map(node -> logSchema.getColumn(node.getColumnIndex()).name())
+        .collect(Collectors.toSet());
   }
 }

@@ -18,6 +18,11 @@ final class ValueComparators {
     int compareValue(ColumnVector values, int row);
   }
 
+  /** Compares the values of two expressions for one row. */
+  interface RowComparator {
+    int compareValues(Values left, Values right, int index);
+  }
+
   /** Compares the values of two vectors. */
   interface VectorComparator {
     int compareValues(ColumnVector left, int leftRow, ColumnVector right, int rightRow);

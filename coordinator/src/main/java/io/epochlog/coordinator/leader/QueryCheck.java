@@ -111,6 +111,8 @@ record QueryCheck(ClusterState state) {
           ErrorCode.FAILED_PRECONDITION,
           "the windows of sink %s need feature level 0.6".formatted(sink.getName()));
     }
+    QueryPlans.findLevel06Feature(sink.getConnector().getQuery())
+        .ifPresent(feature -> state.requireFeatureLevel(FeatureLevel.V0_6, feature));
     try {
       QueryPlans.getOutputSchema(job, sink.getConnector());
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {

@@ -13,6 +13,7 @@ import io.epochlog.jobs.common.ErrorMessages;
 import io.epochlog.jobs.common.YamlValue;
 import io.epochlog.jobs.query.QueryPlanner;
 import io.epochlog.jobs.query.WindowPlanner;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
@@ -69,6 +70,10 @@ record QueryEntry(YamlValue entry) {
     }
     policy.ifPresent(choice -> plan.getGroupingBuilder().setRetractionPolicy(choice));
     checkMode(plan.build(), job);
+    Optional<String> feature = QueryPlans.findLevel06Feature(plan.build());
+    if (feature.isPresent() && !options.getFeatureLevel().isAtLeast(FeatureLevel.V0_6)) {
+      throw query.get().createError(FeatureLevel.V0_6.describeRequirement(feature.get()));
+    }
     return options.withQuery(addWindows(plan.build(), job, options.getFeatureLevel()));
   }
 

@@ -23,7 +23,8 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
   private static final String ROW_COUNT_NAME = "_row_count";
   private static final String VALUE_COUNT_PREFIX = "_count_";
 
-  void planGrouping(List<Expression> groupExpressions, boolean acceptsRetractions) {
+  void planGrouping(
+      List<Expression> groupExpressions, boolean acceptsRetractions, AggregatePlanner aggregates) {
     Set<QueryExpression> groupValues = new LinkedHashSet<>();
     for (Expression expression : groupExpressions) {
       QueryExpression value = resolveGroupValue(expression);
@@ -31,7 +32,7 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
         addKeyColumns(expression, value);
       }
     }
-    Schema logSchema = values.logSchema();
+    Schema logSchema = values.getLogSchema();
     // Equal floats can have different bits, and so different vnodes.
     boolean spansVnodes =
         logSchema.key().isEmpty()
@@ -44,7 +45,7 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
       }
       if (column.getAggregate() == Aggregate.LAST && spansVnodes) {
         throw createError(
-            "last in column %s needs groups that include the log's key %s, because the log orders only the rows of one key",
+            "last in column %s needs ORDER BY, or groups that include the log's key %s, because the log orders only the rows of one key",
             column.getName(), logSchema.key());
       }
     }
@@ -52,6 +53,7 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
         .getGroupingBuilder()
         .setSpansVnodes(spansVnodes)
         .setAcceptsRetractions(acceptsRetractions);
+    aggregates.addHiddenColumns();
     for (int index = 0; acceptsRetractions && index < plan.getColumnsCount(); index++) {
       addSumCounts(index);
     }
@@ -76,7 +78,7 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
               .orElse(-1);
     }
     if (index < 0) {
-      return values.planValue(expression);
+      return values.planOutput(expression);
     }
     if (plan.getColumns(index).getAggregate() != Aggregate.NONE) {
       throw createError("GROUP BY %s refers to an aggregate", expression);
@@ -105,6 +107,7 @@ record GroupingPlanner(ValuePlanner values, QueryPlan.Builder plan) {
   private void addSumCounts(int columnIndex) {
     QueryColumn sum = plan.getColumns(columnIndex);
     if (sum.getAggregate() != Aggregate.SUM
+        || sum.getHidden()
         || !(sum.hasFilter() || values.isNullable(sum.getValue()))) {
       return;
     }

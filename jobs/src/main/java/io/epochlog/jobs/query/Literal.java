@@ -2,10 +2,10 @@ package io.epochlog.jobs.query;
 
 import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
+import io.epochlog.client.query.TextInput;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.ColumnType.Kind;
 import io.epochlog.rpc.proto.QueryExpression;
-import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -27,7 +27,7 @@ import net.sf.jsqlparser.expression.NullValue;
 import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.StringValue;
 
-/** A constant as the query spells it. It gets its type from the value with which it is compared. */
+/** A constant as the query spells it. A quoted one gets its type from its context. */
 record Literal(LiteralType type, String text) {
   enum LiteralType {
     NULL,
@@ -43,13 +43,10 @@ record Literal(LiteralType type, String text) {
     TIMESTAMPTZ
   }
 
-  private static final int MAX_EXPONENT = 1000;
   private static final Pattern TIME_PATTERN =
       Pattern.compile(
           "(\\d{4}-\\d\\d-\\d\\d)(?:[ T](\\d\\d:\\d\\d(?::\\d\\d(?:\\.\\d{1,6})?)?))?"
               + " ?(?:Z|UTC|([+-]\\d\\d?(?::?\\d\\d)?))?");
-  private static final Pattern UUID_PATTERN =
-      Pattern.compile("(\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
   /** Returns nothing if {@code expression} is no constant. */
   static Optional<Literal> parseLiteral(Expression expression) {
@@ -62,13 +59,13 @@ record Literal(LiteralType type, String text) {
       case SignedExpression signed when signed.getSign() != '~' ->
           parseLiteral(signed.getExpression())
               .filter(literal -> literal.type == LiteralType.NUMBER)
-              .map(literal -> new Literal(LiteralType.NUMBER, signed.getSign() + literal.text));
+              .map(literal -> literal.applySign(signed.getSign()));
       case StringValue string when string.toString().startsWith("'") ->
           Optional.of(new Literal(LiteralType.UNTYPED, string.getValue().replace("''", "'")));
       case DateTimeLiteralExpression time ->
           findType(time.getType().name())
               .map(type -> new Literal(type, time.getValue().replace("'", "")));
-      case CastExpression cast when cast.getFormat() == null && cast.getColDataType() != null ->
+      case CastExpression cast when ValuePlanner.isPlainCast(cast) ->
           parseLiteral(cast.getLeftExpression())
               .filter(literal -> literal.type == LiteralType.UNTYPED)
               .flatMap(
@@ -86,6 +83,10 @@ record Literal(LiteralType type, String text) {
   /** Returns this constant as PostgreSQL types it beside a timestamp without time zone. */
   Literal withoutTimeZone() {
     return type == LiteralType.UNTYPED ? new Literal(LiteralType.TIMESTAMP, text) : this;
+  }
+
+  boolean isNumber() {
+    return type == LiteralType.NUMBER;
   }
 
   boolean isNull() {
@@ -106,14 +107,15 @@ record Literal(LiteralType type, String text) {
     try {
       Preconditions.checkArgument(isComparable(valueType));
       return (switch (valueType.kind()) {
-            case BOOLEAN -> constant.setNumber(parseBoolean() ? "1" : "0");
-            case INT8, INT16, INT32, INT64, DECIMAL -> constant.setNumber(parseNumber().toString());
+            case BOOLEAN -> constant.setNumber(TextInput.parseBoolean(text) ? "1" : "0");
+            case INT8, INT16, INT32, INT64, DECIMAL ->
+                constant.setNumber(TextInput.parseNumber(text).stripTrailingZeros().toString());
             case FLOAT32 ->
                 constant.setFloatNumber(parseFloat(isInList || type == LiteralType.UNTYPED));
             case FLOAT64 -> constant.setFloatNumber(parseFloat(false));
             case STRING, JSON -> constant.setBinary(ByteString.copyFromUtf8(text));
-            case BYTES -> constant.setBinary(parseBytes());
-            case UUID -> constant.setBinary(parseUuid());
+            case BYTES -> constant.setBinary(ByteString.copyFrom(TextInput.parseBytes(text)));
+            case UUID -> constant.setBinary(ByteString.copyFrom(TextInput.parseUuid(text)));
             case DATE, TIMESTAMP -> constant.setNumber(Long.toString(parseMicros(valueType)));
           })
           .build();
@@ -148,46 +150,19 @@ record Literal(LiteralType type, String text) {
     };
   }
 
-  private boolean parseBoolean() {
-    return switch (text.strip().toLowerCase(Locale.ROOT)) {
-      case "true", "t", "yes", "y", "on", "1" -> true;
-      case "false", "f", "no", "n", "off", "0" -> false;
-      default -> throw new IllegalArgumentException("no boolean: " + text);
-    };
+  /** Returns a constant's text in lower case, or an empty string for another expression. */
+  static String readText(Expression expression) {
+    return parseLiteral(expression).map(Literal::text).orElse("").strip().toLowerCase(Locale.ROOT);
   }
 
-  private BigDecimal parseNumber() {
-    BigDecimal number = new BigDecimal(text.strip());
-    Preconditions.checkArgument(number.scale() >= -MAX_EXPONENT && number.scale() <= MAX_EXPONENT);
-    return number.stripTrailingZeros();
+  private Literal applySign(char sign) {
+    boolean isNegative = text.startsWith("-") != (sign == '-');
+    return new Literal(type, (isNegative ? "-" : "") + text.replaceFirst("^-", ""));
   }
 
+  /** A comparison does not tell the two zeros apart. */
   private double parseFloat(boolean roundsToFloat32) {
-    return switch (text.strip().toLowerCase(Locale.ROOT)) {
-      case "nan" -> Double.NaN;
-      case "infinity", "+infinity", "inf", "+inf" -> Double.POSITIVE_INFINITY;
-      case "-infinity", "-inf" -> Double.NEGATIVE_INFINITY;
-      default -> {
-        BigDecimal number = parseNumber();
-        double rounded = roundsToFloat32 ? number.floatValue() : number.doubleValue();
-        Preconditions.checkArgument(
-            Double.isFinite(rounded) && (rounded != 0 || number.signum() == 0));
-        yield rounded;
-      }
-    };
-  }
-
-  private ByteString parseBytes() {
-    if (text.startsWith("\\x")) {
-      return ByteString.fromHex(text.substring(2));
-    }
-    Preconditions.checkArgument(!text.contains("\\"));
-    return ByteString.copyFromUtf8(text);
-  }
-
-  private ByteString parseUuid() {
-    Preconditions.checkArgument(UUID_PATTERN.matcher(text).matches());
-    return ByteString.fromHex(text.replace("-", ""));
+    return TextInput.parseFloat(text, roundsToFloat32) + 0.0;
   }
 
   /**

@@ -3,7 +3,6 @@ package io.epochlog.jobs.query;
 import static io.epochlog.jobs.query.QueryErrors.createError;
 
 import io.epochlog.core.schema.Column;
-import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.QueryColumn;
@@ -12,10 +11,13 @@ import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import net.sf.jsqlparser.expression.Alias;
+import net.sf.jsqlparser.expression.CaseExpression;
+import net.sf.jsqlparser.expression.CastExpression;
+import net.sf.jsqlparser.expression.DateUnitExpression;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.ExtractExpression;
 import net.sf.jsqlparser.statement.select.AllColumns;
 import net.sf.jsqlparser.statement.select.AllTableColumns;
 import net.sf.jsqlparser.statement.select.PlainSelect;
@@ -23,15 +25,18 @@ import net.sf.jsqlparser.statement.select.SelectItem;
 
 /** Plans a sink's query against the schema of its log. */
 public final class QueryPlanner {
+  private static final int MAX_DEPTH = 80;
+  private static final int MAX_FUNCTION_COUNT = 10_000;
+
   private final Schema logSchema;
   private final ValuePlanner values;
-  private final ConditionPlanner conditions;
+  private final AggregatePlanner aggregates;
   private final QueryPlan.Builder plan = QueryPlan.newBuilder();
 
   private QueryPlanner(Schema logSchema, String tableName) {
     this.logSchema = logSchema;
     values = new ValuePlanner(logSchema, tableName);
-    conditions = new ConditionPlanner(values);
+    aggregates = new AggregatePlanner(values, plan);
   }
 
   /**
@@ -59,14 +64,17 @@ public final class QueryPlanner {
   private QueryPlan.Builder planSelect(PlainSelect select, boolean acceptsRetractions) {
     select.getSelectItems().forEach(this::addColumns);
     if (select.getWhere() != null) {
-      plan.setFilter(conditions.planCondition(select.getWhere()));
+      plan.setFilter(values.getConditions().planCondition(select.getWhere()));
     }
     List<Expression> groupExpressions = SelectParser.listGroupExpressions(select);
     if (groupExpressions.isEmpty()) {
       planUngroupedKey();
     } else {
-      new GroupingPlanner(values, plan).planGrouping(groupExpressions, acceptsRetractions);
+      new GroupingPlanner(values, plan)
+          .planGrouping(groupExpressions, acceptsRetractions, aggregates);
     }
+    checkSize();
+    TimeZones.addRules(plan);
     Set<String> names = new HashSet<>();
     for (QueryColumn column : plan.getColumnsList()) {
       if (!names.add(column.getName())) {
@@ -90,49 +98,47 @@ public final class QueryPlanner {
       plan.setFirstAddedColumn(logSchema.getColumnCount());
       return;
     }
-    Optional<FunctionCall> call = FunctionCall.parseCall(item.getExpression());
+    Expression expression = item.getExpression();
     QueryColumn.Builder column =
-        call.filter(found -> found.findAggregate() != Aggregate.NONE)
-            .map(this::planAggregate)
-            .orElseGet(
-                () -> QueryColumn.newBuilder().setValue(values.planValue(item.getExpression())));
-    String defaultName =
-        call.map(FunctionCall::name)
-            .orElseGet(() -> logSchema.getColumn(column.getValue().getColumnIndex()).name());
+        FunctionCall.parseCall(expression)
+            .filter(FunctionCall::isAggregate)
+            .map(aggregates::planAggregate)
+            .orElseGet(() -> QueryColumn.newBuilder().setValue(values.planOutput(expression)));
     plan.addColumns(
         column.setName(
-            item.getAlias() == null ? defaultName : Identifiers.parseAlias(item.getAlias())));
+            item.getAlias() == null
+                ? getDefaultName(expression)
+                : Identifiers.parseAlias(item.getAlias())));
   }
 
-  private QueryColumn.Builder planAggregate(FunctionCall call) {
-    call.requireArgumentCount(1);
-    Aggregate aggregate = call.findAggregate();
-    QueryColumn.Builder column = QueryColumn.newBuilder().setAggregate(aggregate);
-    if (call.filter() != null) {
-      column.setFilter(conditions.planCondition(call.filter()));
+  private String getDefaultName(Expression expression) {
+    return switch (SelectParser.removeParentheses(expression)) {
+      case Expression call when FunctionCall.parseCall(call).isPresent() ->
+          FunctionCall.parseCall(call).orElseThrow().name();
+      case net.sf.jsqlparser.schema.Column _, DateUnitExpression _ ->
+          logSchema.getColumn(values.planOutput(expression).getColumnIndex()).name();
+      case CastExpression cast when Literal.parseLiteral(cast.getLeftExpression()).isEmpty() ->
+          getDefaultName(cast.getLeftExpression());
+      case ExtractExpression _ -> "extract";
+      case CaseExpression _ -> "case";
+      default ->
+          throw createError("%s needs a name; add one with AS", QueryErrors.quoteSql(expression));
+    };
+  }
+
+  /** A plan is a protobuf message, which a node parses only up to a depth of 100. */
+  private void checkSize() {
+    List<QueryExpression> level = QueryPlans.listExpressions(plan.build());
+    long functionCount = 0;
+    for (int depth = 1; !level.isEmpty(); depth++) {
+      functionCount += level.stream().filter(node -> !node.getType().isEmpty()).count();
+      if (depth > MAX_DEPTH || functionCount > MAX_FUNCTION_COUNT) {
+        throw createError(
+            "the expressions are too large; expected at most %d operations, nested at most %d deep",
+            MAX_FUNCTION_COUNT, MAX_DEPTH);
+      }
+      level = level.stream().flatMap(node -> node.getOperandsList().stream()).toList();
     }
-    Expression argument = call.arguments().getFirst();
-    if (aggregate == Aggregate.COUNT
-        && (argument.toString().equals("*")
-            || Literal.parseLiteral(argument).filter(literal -> !literal.isNull()).isPresent())) {
-      return column;
-    }
-    QueryExpression value = values.planValue(argument);
-    ColumnType type = values.getType(value);
-    boolean acceptsType =
-        switch (aggregate) {
-          case SUM -> type.isNumber();
-          case MIN, MAX -> type.isNumber() || type.isTemporal() || type.equals(ColumnType.STRING);
-          default -> true;
-        };
-    if (!acceptsType) {
-      throw createError(
-          "%s is not defined for %s, which has type %s",
-          call.name(), QueryErrors.quoteSql(argument), type);
-    }
-    return aggregate == Aggregate.COUNT && !values.isNullable(value)
-        ? column
-        : column.setValue(value);
   }
 
   private void planUngroupedKey() {

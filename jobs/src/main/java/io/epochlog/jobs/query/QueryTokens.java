@@ -31,7 +31,8 @@ final class QueryTokens {
 
   private static final int MAX_PARENTHESIS_DEPTH = 16;
   private static final Pattern BEFORE_NAME =
-      Pattern.compile("select|where|by|as|and|or|not|between|[(,.]|[<>!=]+");
+      Pattern.compile(
+          "select|where|by|as|and|or|not|between|case|when|then|else|from|for|[-+*/%(,.]|[<>!=|]+");
 
   /** What follows the name of a function, or the type of a constant. */
   private static final Pattern AFTER_KEYWORD = Pattern.compile("(?s)\\(|'.*|with|without");
@@ -63,6 +64,7 @@ final class QueryTokens {
       if (isName
           && word.matches("[a-z_]\\w*")
           && !RESERVED_WORDS.contains(word)
+          && !(previous.equals("case") && word.equals("when"))
           && BEFORE_NAME.matcher(previous).matches()
           && !AFTER_KEYWORD.matcher(words.get(index + 1)).matches()) {
         tokens.get(index).kind = CCJSqlParserConstants.S_IDENTIFIER;

@@ -1,27 +1,45 @@
 package io.epochlog.jobs.query;
 
+import static io.epochlog.jobs.query.QueryErrors.createError;
+import static io.epochlog.jobs.query.QueryErrors.quoteSql;
+
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.rpc.QueryPlans;
-import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryExpression;
+import io.epochlog.rpc.proto.QueryExpression.Operator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.CaseExpression;
 import net.sf.jsqlparser.expression.CastExpression;
 import net.sf.jsqlparser.expression.DateUnitExpression;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.ExtractExpression;
+import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.TimezoneExpression;
 import net.sf.jsqlparser.schema.Column;
 import net.sf.jsqlparser.schema.Table;
 import net.sf.jsqlparser.statement.select.Select;
 
-/**
- * Plans columns and time buckets.
- *
- * @param tableName the name or alias of the log in the query
- */
-record ValuePlanner(Schema logSchema, String tableName) {
+/** Plans the expressions of one query that are no aggregates. */
+final class ValuePlanner {
+  private final Schema logSchema;
+  private final String tableName;
+  private final ConditionPlanner conditions = new ConditionPlanner(this);
+
+  /** An operand of IN or BETWEEN is used several times, which would take exponential time. */
+  private final IdentityHashMap<Expression, Value> plannedValues = new IdentityHashMap<>();
+
+  /** {@code tableName} is the name or alias of the log in the query. */
+  ValuePlanner(Schema logSchema, String tableName) {
+    this.logSchema = logSchema;
+    this.tableName = tableName;
+  }
+
   /** Returns the identifier if {@code expression} is one without a qualifier. */
   static Optional<String> findBareIdentifier(Expression expression) {
     return switch (SelectParser.removeParentheses(expression)) {
@@ -33,63 +51,52 @@ record ValuePlanner(Schema logSchema, String tableName) {
     };
   }
 
-  QueryExpression planValue(Expression expression) {
-    Optional<String> identifier = findBareIdentifier(expression);
-    if (identifier.isPresent()) {
-      return planColumn(identifier.get());
+  Schema getLogSchema() {
+    return logSchema;
+  }
+
+  ConditionPlanner getConditions() {
+    return conditions;
+  }
+
+  Value planValue(Expression expression) {
+    Value value = plannedValues.get(expression);
+    if (value == null) {
+      value = planInnerValue(SelectParser.removeParentheses(expression));
+      plannedValues.put(expression, value);
     }
-    Expression inner = SelectParser.removeParentheses(expression);
-    if (inner instanceof Column column && column.getTable() != null) {
-      QueryErrors.requireSameSql(column, column.getTable() + "." + column.getColumnName());
-      checkQualifier(column.getTable());
-      return planColumn(column.getColumnName());
-    }
-    QueryErrors.refuseFeature(inner instanceof Select, "a subquery");
-    return FunctionCall.parseCall(inner)
-        .map(this::planCall)
-        .orElseThrow(
-            () ->
-                QueryErrors.createError(
-                    "%s %s is not supported; expected a column, date_trunc or date_bin",
-                    describeKind(inner), QueryErrors.quoteSql(inner)));
+    return value;
+  }
+
+  /** Plans a value that a sink stores. */
+  QueryExpression planOutput(Expression expression) {
+    return Conversions.convertForOutput(planValue(expression), expression).expression();
   }
 
   ColumnType getType(QueryExpression value) {
     return QueryPlans.getType(value, logSchema);
   }
 
-  /**
-   * Returns whether PostgreSQL gives the valid value {@code expression} the type timestamp without
-   * time zone. Only {@code date_bin} of a date and such an origin starts that.
-   */
-  boolean lacksTimeZone(Expression expression) {
-    FunctionCall call = FunctionCall.parseCall(expression).orElse(null);
-    if (call == null) {
-      return false;
-    }
-    Expression time = call.arguments().get(1);
-    if (call.name().equals("date_trunc")) {
-      return call.arguments().size() == 2 && lacksTimeZone(time);
-    }
-    Literal.LiteralType originType =
-        Literal.parseLiteral(call.arguments().get(2)).orElseThrow().type();
-    // A nested call is not planned again, which would take exponential time.
-    return FunctionCall.parseCall(time).isEmpty()
-        ? originType == Literal.LiteralType.TIMESTAMP
-            && getType(planValue(time)).equals(ColumnType.DATE)
-        : originType != Literal.LiteralType.TIMESTAMPTZ && lacksTimeZone(time);
-  }
-
-  /** Returns false for a column of the log's key, and for its time buckets. */
+  /** Returns false only if {@code value} is never null, like a column of the log's key. */
   boolean isNullable(QueryExpression value) {
-    return value.getOperator() == QueryExpression.Operator.COLUMN
-        ? !logSchema.key().contains(logSchema.getColumn(value.getColumnIndex()).name())
-        : isNullable(value.getOperands(0));
+    List<QueryExpression> operands = value.getOperandsList();
+    return switch (value.getOperator()) {
+      case COLUMN -> !logSchema.key().contains(logSchema.getColumn(value.getColumnIndex()).name());
+      case CONSTANT, LITERAL ->
+          value.getConstantCase() == QueryExpression.ConstantCase.CONSTANT_NOT_SET;
+      case IS_NULL -> false;
+      case COALESCE, GREATEST, LEAST -> operands.stream().allMatch(this::isNullable);
+      case CASE ->
+          isNullable(operands.getLast())
+              || IntStream.range(0, operands.size() / 2)
+                  .anyMatch(branch -> isNullable(operands.get(2 * branch + 1)));
+      default -> operands.stream().anyMatch(this::isNullable);
+    };
   }
 
   void checkQualifier(Table table) {
     if (!Identifiers.parseName(table.toString()).equals(tableName)) {
-      throw QueryErrors.createError("unknown table %s; expected %s", table, tableName);
+      throw createError("unknown table %s; expected %s", table, tableName);
     }
   }
 
@@ -97,44 +104,64 @@ record ValuePlanner(Schema logSchema, String tableName) {
     return logSchema.columns().stream().map(column -> column.name()).toList();
   }
 
-  private QueryExpression planColumn(String identifier) {
+  private Value planInnerValue(Expression expression) {
+    Optional<Value> simpleValue =
+        findBareIdentifier(expression)
+            .map(this::planColumn)
+            .or(() -> Literal.parseLiteral(expression).map(Conversions::planLiteral))
+            .or(() -> TimePlanner.planInterval(expression))
+            .or(() -> FunctionCall.parseCall(expression).map(new FunctionPlanner(this)::planCall));
+    if (simpleValue.isPresent()) {
+      return simpleValue.get();
+    }
+    if (ConditionPlanner.isCondition(expression)) {
+      return createTruthValue(conditions.planCondition(expression));
+    }
+    return switch (expression) {
+      case Column column when column.getTable() != null -> {
+        QueryErrors.requireSameSql(column, column.getTable() + "." + column.getColumnName());
+        checkQualifier(column.getTable());
+        yield planColumn(column.getColumnName());
+      }
+      case BinaryExpression binary -> new OperatorPlanner(this).planOperator(binary);
+      case SignedExpression signed -> new OperatorPlanner(this).planSign(signed);
+      case CaseExpression choice -> new ChoicePlanner(this).planCase(choice);
+      case CastExpression cast when isPlainCast(cast) ->
+          Conversions.planCast(
+              planValue(cast.getLeftExpression()), cast.getColDataType().toString());
+      case ExtractExpression extract ->
+          TimePlanner.planExtract(
+              extract.getName().replace("'", ""), planValue(extract.getExpression()));
+      case TimezoneExpression conversion ->
+          TimePlanner.planZones(
+              planValue(conversion.getLeftExpression()), conversion.getTimezoneExpressions());
+      case Select _ -> throw createError("a subquery is not supported");
+      default -> throw createError("the expression %s is not supported", quoteSql(expression));
+    };
+  }
+
+  static Value createTruthValue(QueryExpression condition) {
+    return Value.createCall(
+        Operator.CONDITION, SqlType.BOOLEAN, new Value(condition, SqlType.BOOLEAN));
+  }
+
+  /** Other dialects have TRY_CAST and SAFE_CAST, which give null for an error. */
+  static boolean isPlainCast(CastExpression cast) {
+    return cast.getFormat() == null
+        && cast.getColDataType() != null
+        && (cast.keyword == null
+            || cast.keyword.isEmpty()
+            || cast.keyword.equalsIgnoreCase("cast"));
+  }
+
+  private Value planColumn(String identifier) {
     int index = Identifiers.findIndex(identifier, listColumnNames());
     if (index < 0) {
       String name = Identifiers.parseName(identifier);
-      throw QueryErrors.createError(
-          "%s", Suggestions.describeUnknown("column", name, listColumnNames()));
+      throw createError("%s", Suggestions.describeUnknown("column", name, listColumnNames()));
     }
-    return QueryExpression.newBuilder().setColumnIndex(index).build();
-  }
-
-  private QueryExpression planCall(FunctionCall call) {
-    if (call.findAggregate() != QueryColumn.Aggregate.NONE) {
-      throw QueryErrors.createError(
-          "the aggregate %s must be a whole column of SELECT", call.name());
-    }
-    QueryExpression.Builder bucket =
-        call.name().equals("date_trunc")
-            ? TimeBuckets.planTruncation(call)
-            : TimeBuckets.planBin(call, /* dropsOffset= */ false);
-    QueryErrors.refuseFeature(call.filter() != null, "FILTER on " + call.name());
-    QueryExpression time = planValue(call.arguments().get(1));
-    if (!getType(time).isTemporal()) {
-      throw QueryErrors.createError(
-          "%s has type %s; %s needs a timestamp or a date",
-          QueryErrors.quoteSql(call.arguments().get(1)), getType(time), call.name());
-    }
-    if (call.name().equals("date_bin") && lacksTimeZone(call.arguments().get(1))) {
-      bucket = TimeBuckets.planBin(call, /* dropsOffset= */ true);
-    }
-    return bucket.addOperands(time).build();
-  }
-
-  private static String describeKind(Expression expression) {
-    return switch (expression) {
-      case Expression _ when Literal.parseLiteral(expression).isPresent() -> "the constant";
-      case BinaryExpression binary -> "the operator " + binary.getStringExpression() + " in";
-      case CastExpression _ -> "the cast";
-      default -> "the expression";
-    };
+    return Value.createTyped(
+        QueryExpression.newBuilder().setColumnIndex(index).build(),
+        logSchema.getColumn(index).type());
   }
 }

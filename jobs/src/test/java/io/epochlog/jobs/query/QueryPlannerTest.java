@@ -63,16 +63,40 @@ class QueryPlannerTest {
           SELECT amuont FROM log | "amount"
           SELECT "paidat" FROM log | "paidAt"
           SELECT extra[1] FROM log | extra[1]
-          SELECT amount * 2 FROM log | the operator *
-          SELECT amount::text FROM log | the cast
-          SELECT 1 FROM log | the constant
-          SELECT CASE WHEN amount > 1 THEN 1 END FROM log | CASE
-          SELECT lower(card) FROM log | function lower
+          SELECT amount * 2 FROM log | needs a name
+          SELECT amount & 2 AS v FROM log | the operator &
+          SELECT ~amount AS v FROM log | the operator ~
+          SELECT amount + card AS v FROM log | not defined for int64 and string
+          SELECT amount / 0 AS v FROM log | divides by zero
+          SELECT amount / 3.0 AS v FROM log | use round(..., 2)
+          SELECT paidAt - paidAt AS v FROM log | extract(epoch
+          SELECT amount::money FROM log | a cast to "money"
+          SELECT amount::int[] FROM log | a cast to "int[]"
+          SELECT amount::numeric(39, 2) FROM log | a precision of 1 to 38
+          SELECT card::varchar(3) FROM log | varchar (3)
+          SELECT card::timestamptz FROM log | a cast of string to timestamp
+          SELECT amount::float8::text FROM log | a cast of float64 to string
+          SELECT TRY_CAST(card AS int) FROM log | TRY_CAST
+          SELECT TRY_CAST('x' AS date) AS v FROM log | TRY_CAST
+          SELECT 'x'::int AS v FROM log | no value of type int32
+          SELECT CASE WHEN amount > 1 THEN 1 ELSE card END FROM log | cannot mix the types int32 and string
+          SELECT ln(amount) FROM log | function ln
+          SELECT round(amount::float8, 2) FROM log | cast it to numeric
+          SELECT round(amount, amount::int) FROM log | a constant scale
+          SELECT substring(card FROM 'a') FROM log | cast it to integer
+          SELECT substring(card FOR 2) FROM log | FOR
+          SELECT extract(timezone FROM paidAt) FROM log | extract(timezone)
+          SELECT extract(hour FROM paidAt::date) FROM log | extract(hour)
+          SELECT paidAt AT TIME ZONE card AS v FROM log | the time zone "card"
+          SELECT paidAt AT TIME ZONE '+02' AS v FROM log | such as 'Europe/Berlin'
+          SELECT card FROM log WHERE paidAt - paidAt > INTERVAL '1 month' | months or years
+          SELECT card FROM log WHERE paidAt > current_date | windows
           SELECT card, amount AS card FROM log | two columns have the name card
-          SELECT card FROM log WHERE card LIKE 'a%' | LIKE
+          SELECT card FROM log WHERE card LIKE 'a%' ESCAPE '!' | ESCAPE
+          SELECT card FROM log WHERE card SIMILAR TO 'a%' | SIMILAR TO
+          SELECT card FROM log WHERE card ~ 'a' | ~
           SELECT card FROM log WHERE card = E'a' | E'a'
           SELECT card FROM log WHERE card > 'a' COLLATE "en_US" | COLLATE
-          SELECT card FROM log WHERE amount IS DISTINCT FROM 1 | IS DISTINCT FROM
           SELECT card FROM log WHERE amount BETWEEN SYMMETRIC 2 AND 1 | SYMMETRIC
           SELECT card FROM log WHERE amount | expected boolean
           SELECT card FROM log WHERE card = 1 | no value of type string
@@ -83,18 +107,22 @@ class QueryPlannerTest {
           SELECT card FROM log WHERE paidAt > now() | function now
           SELECT card FROM log WHERE count(*) > 1 | aggregate count
           SELECT date_trunc('fortnight', paidAt) FROM log | fortnight
-          SELECT date_trunc('day', paidAt, 'Asia/Tokyo') FROM log | time zone
+          SELECT date_trunc('day', paidAt, 'CET') FROM log | time zone
           SELECT date_trunc('day', amount) FROM log | needs a timestamp
           SELECT date_bin('1 month', paidAt, '2000-01-01') FROM log | 1 month
           SELECT date_bin('0 s', paidAt, '2000-01-01') FROM log | positive stride
           SELECT date_bin('1 h', paidAt) FROM log | expected 3
           SELECT count(*) FROM log | needs GROUP BY
-          SELECT card, avg(amount) FROM log GROUP BY 1 | function avg
+          SELECT card, avg(card) FROM log GROUP BY 1 | avg is not defined
+          SELECT card, avg(amount) + 1 AS v FROM log GROUP BY 1 | a whole column of SELECT
+          SELECT card, first(amount) FROM log GROUP BY 1 | first needs ORDER BY
+          SELECT card, first(amount ORDER BY extra) FROM log GROUP BY 1 | type json
           SELECT card, count(DISTINCT amount) FROM log GROUP BY 1 | DISTINCT
           SELECT card, count(DISTINCT amount) FILTER (WHERE true) FROM log GROUP BY 1 | DISTINCT
-          SELECT card, last(amount ORDER BY paidAt) FROM log GROUP BY 1 | ORDER BY
-          SELECT card, last(amount ORDER BY paidAt) FILTER (WHERE true) FROM log GROUP BY 1 | ORDER BY
-          SELECT card, max(amount, 1) FILTER (WHERE true) FROM log GROUP BY 1 | amount, 1
+          SELECT card, last(amount ORDER BY paidAt LIMIT 5) FROM log GROUP BY 1 | LIMIT
+          SELECT card, sum(amount ORDER BY paidAt) FILTER (WHERE true) FROM log GROUP BY 1 | ORDER BY in sum
+          SELECT card, max(amount, 1) FILTER (WHERE true) FROM log GROUP BY 1 | max has 2 arguments
+          SELECT card, max_by(amount, 1, 2) FILTER (WHERE true) FROM log GROUP BY 1 | amount, 1, 2
           SELECT card, sum(amount) OVER () FROM log | OVER
           SELECT card, sum(amount) FILTER (WHERE true) OVER () FROM log | OVER
           SELECT card, sum(paidAt) FROM log GROUP BY 1 | sum is not defined

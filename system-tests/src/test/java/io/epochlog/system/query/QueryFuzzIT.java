@@ -22,12 +22,15 @@ import io.epochlog.worker.combine.KeyedRows;
 import io.epochlog.worker.combine.TableDefinition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -47,10 +50,7 @@ class QueryFuzzIT {
   @Test
   void computesTheResultOfPostgres() throws Exception {
     Random random = new Random(Long.getLong("seedOffset", 0));
-    List<LogRow> rows =
-        Stream.generate(() -> new LogRow(Operation.INSERT, true, EventColumn.createRow(random)))
-            .limit(ROW_COUNT)
-            .toList();
+    List<LogRow> rows = createRows(random);
     RandomQueries queries = new RandomQueries(random);
     int partialResultCount = 0;
     try (QueryOracle oracle = new QueryOracle(postgres, rows)) {
@@ -70,6 +70,28 @@ class QueryFuzzIT {
       }
     }
     assertThat(partialResultCount).isGreaterThan(QUERY_COUNT * 2 / 3);
+  }
+
+  @Test
+  void computesStatisticsAndOrderedValuesInAnyOrderOfTheRows() throws Exception {
+    Random random = new Random(Long.getLong("seedOffset", 0));
+    List<LogRow> rows = createRows(random);
+    RandomFeatures features = new RandomFeatures(random, /* storesFloats= */ false);
+    try (QueryOracle oracle = new QueryOracle(postgres, rows)) {
+      for (int index = 0; index < QUERY_COUNT / 4; index++) {
+        RandomQueries.Query query = features.createQuery(random.nextBoolean(), false);
+        Collections.shuffle(rows, random);
+        if (!query.sql().contains("(ratio)")) {
+          assertThat(oracle.assertRows(query, evaluateQuery(query.sql(), rows))).isPositive();
+        }
+      }
+    }
+  }
+
+  private static List<LogRow> createRows(Random random) {
+    return Stream.generate(() -> new LogRow(Operation.INSERT, true, EventColumn.createRow(random)))
+        .limit(ROW_COUNT)
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   private static List<List<@Nullable Object>> evaluateQuery(String sql, List<LogRow> rows)
@@ -112,12 +134,30 @@ class QueryFuzzIT {
         reader.hasChanges(); ) {
       ChangeBatch changes =
           reader.readChanges(tables.size() == 1 ? 100 : Long.MAX_VALUE, Long.MAX_VALUE);
-      result.addAll(listRows(changes.getRows(), changes));
+      listRows(changes.getRows(), changes)
+          .forEach(state -> result.add(computeResult(aggregation.get(), state)));
     }
     return result;
   }
 
-  private static RowBatch createBatch(Schema schema, List<LogRow> rows, int vnodeCount) {
+  private static List<@Nullable Object> computeResult(
+      Aggregation aggregation, List<@Nullable Object> state) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Aggregation.MergedColumn column : aggregation.columns()) {
+      if (column.statistic().isPresent()) {
+        values.add(
+            column
+                .statistic()
+                .get()
+                .computeValue(index -> Objects.toString(state.get(index), null)));
+      } else if (column.isSelected()) {
+        values.add(state.get(values.size()));
+      }
+    }
+    return values;
+  }
+
+  static RowBatch createBatch(Schema schema, List<LogRow> rows, int vnodeCount) {
     RowBatch batch = new RowBatch(schema);
     for (int index = 0; index < rows.size(); index++) {
       EventColumn.setValues(batch.beginRow(), schema, rows.get(index).values())

@@ -56,6 +56,7 @@ class QueryModelIT {
   void keepsEveryTableEqualToTheResultOfPostgres(long seed, boolean retracts) throws Exception {
     random.setSeed(seed + Long.getLong("seedOffset", 0));
     addSinks(retracts);
+    addFeatureSinks(new Random(seed + Long.getLong("seedOffset", 0)), retracts);
     cluster.runCommand("job", "submit", writeJob(false));
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events, random);
@@ -88,6 +89,20 @@ class QueryModelIT {
       } else {
         addSink(isSqlite, "mode: append", () -> queries.createFilterQuery(QueryOracle.ADDED_ROWS));
       }
+    }
+  }
+
+  private void addFeatureSinks(Random featureRandom, boolean retracts) {
+    for (int index = 0; index < 8; index++) {
+      boolean isSqlite = index % 2 == 0;
+      boolean subtracts = retracts && index < 4;
+      sinks.add(
+          new ModelSink(
+              "features_" + index,
+              isSqlite,
+              "retractions: %s, combine: %s"
+                  .formatted(subtracts ? "check" : "ignore", featureRandom.nextInt(3) > 0),
+              new RandomFeatures(featureRandom, isSqlite).createQuery(index % 4 < 2, subtracts)));
     }
   }
 

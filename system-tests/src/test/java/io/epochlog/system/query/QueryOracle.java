@@ -28,6 +28,29 @@ final class QueryOracle implements AutoCloseable {
   /** The last row of each key, unless that is a retraction. */
   static final String LATEST_ROWS = "latest_rows";
 
+  static final String NULL = "<null>";
+  static final String ERROR = "<error>";
+
+  private static final String EVALUATION_SQL =
+      """
+      CREATE FUNCTION pg_temp.evaluate(query text, row_count int) RETURNS SETOF text LANGUAGE plpgsql AS $$
+      BEGIN
+        EXECUTE 'PREPARE evaluation (int) AS ' || query;
+        FOR row_index IN 0 .. row_count - 1 LOOP
+          BEGIN
+            RETURN QUERY EXECUTE 'EXECUTE evaluation (' || row_index || ')';
+          EXCEPTION WHEN data_exception THEN
+            RETURN NEXT '%s';
+          END;
+        END LOOP;
+        DEALLOCATE evaluation;
+      END $$
+      """
+          .formatted(ERROR);
+
+  /** For each row the text of its value, with a date in days and a timestamp in microseconds. */
+  record ExpressionResult(String typeName, List<String> values) {}
+
   /** A row of the log. */
   record LogRow(Operation operation, boolean isLive, List<@Nullable String> values) {}
 
@@ -57,6 +80,26 @@ final class QueryOracle implements AutoCloseable {
       tableRows.add(values);
     }
     insertRows("log_rows", tableRows);
+    executeSql(EVALUATION_SQL);
+  }
+
+  /** Evaluates {@code sql} for each row by itself, so that one row's error leaves the others. */
+  ExpressionResult evaluateExpression(String sql) throws SQLException {
+    String typeName =
+        queryTexts("SELECT pg_typeof((SELECT %s FROM log_rows LIMIT 0))::text".formatted(sql))
+            .getFirst();
+    String text =
+        typeName.startsWith("timestamp")
+            ? "(extract(epoch FROM %s) * 1000000)::numeric(30)"
+            : typeName.equals("date") ? "%s - DATE '1970-01-01'" : "%s";
+    String query =
+        "SELECT coalesce((%s)::text, '%s') FROM log_rows WHERE position = $1"
+            .formatted(text.formatted("(" + sql + ")"), NULL);
+    return new ExpressionResult(
+        typeName,
+        queryTexts(
+            "SELECT pg_temp.evaluate($query$%s$query$, (SELECT count(*)::int FROM log_rows))"
+                .formatted(query)));
   }
 
   /** Returns the names of the query's columns, joined for a SELECT. */
@@ -128,6 +171,19 @@ final class QueryOracle implements AutoCloseable {
       }
       insert.executeBatch();
     }
+  }
+
+  private List<String> queryTexts(String sql) throws SQLException {
+    List<String> texts = new ArrayList<>();
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      while (result.next()) {
+        texts.add(result.getString(1));
+      }
+    } catch (SQLException e) {
+      throw new SQLException(sql, e);
+    }
+    return texts;
   }
 
   private void executeSql(String sql) throws SQLException {

@@ -100,6 +100,13 @@ class ValkeyModelIT {
       addSink(indexes, "retractions: ignore", () -> queries.createGroupedQuery(true, false));
       addSink(indexes, "mode: upsert", () -> queries.createFilterQuery(QueryOracle.LATEST_ROWS));
     }
+    RandomFeatures features =
+        new RandomFeatures(
+            new Random(seed + Long.getLong("seedOffset", 0)), /* storesFloats= */ false);
+    addSink(List.of(0), "retractions: check", () -> features.createQuery(false, retracts));
+    addSink(List.of(1), "retractions: ignore", () -> features.createQuery(false, false));
+    addSink(List.of(0, 1), "retractions: check", () -> features.createQuery(true, retracts));
+    addSink(List.of(0, 1), "retractions: ignore", () -> features.createQuery(true, false));
     cluster.runCommand("job", "submit", writeJob(false));
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events.subList(0, events.size() - 1), random);
@@ -238,12 +245,14 @@ class ValkeyModelIT {
         String fieldNames =
             sink.schema.columns().stream()
                 .map(Column::name)
-                .filter(name -> !sink.schema.key().contains(name))
+                .filter(name -> !sink.schema.key().contains(name) && !isHidden(name))
                 .collect(Collectors.joining(", "));
-        // A row that has only nulls outside its key has no hash.
+        // A row that has only nulls outside its key has no hash, unless it has a hidden count.
+        boolean hasCount =
+            sink.schema.columns().stream().anyMatch(column -> column.name().startsWith("_count_"));
         String sql =
-            "SELECT * FROM (%s) all_rows WHERE num_nonnulls(%s) > 0"
-                .formatted(sink.query.oracleSql(), fieldNames);
+            "SELECT * FROM (%s) all_rows WHERE num_nonnulls(%s) > 0 OR %s"
+                .formatted(sink.query.oracleSql(), fieldNames, hasCount);
         hashCount += oracle.assertRows(new Query(sink.query.sql(), sql), readRows(sink));
       }
       assertThat(hashCount).isGreaterThan(RandomEventLog.ROWS_PER_EPOCH);
@@ -276,6 +285,9 @@ class ValkeyModelIT {
     List<@Nullable Object> row = new ArrayList<>();
     for (Column column : schema.columns()) {
       byte[] value = values.next();
+      if (isHidden(column.name())) {
+        continue;
+      }
       if (schema.key().contains(column.name())) {
         String part = keyParts[schema.key().indexOf(column.name()) + 1];
         value = part.equals("\\N") ? null : part.replace("\\:", ":").getBytes(ISO_8859_1);
@@ -286,6 +298,10 @@ class ValkeyModelIT {
               : new String(value, UTF_8));
     }
     return row;
+  }
+
+  private static boolean isHidden(String columnName) {
+    return columnName.startsWith("_");
   }
 
   private String writeJob(boolean isUpdated) throws IOException {
