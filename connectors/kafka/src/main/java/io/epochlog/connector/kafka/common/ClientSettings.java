@@ -25,6 +25,7 @@ import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -126,9 +127,11 @@ public record ClientSettings(
     return merged;
   }
 
-  /** Returns the validated settings of a fetch session, with Kafka's defaults. */
+  /** Returns the validated settings of a fetch session. */
   public ConsumerConfig loadConsumerConfig() throws IOException {
     Map<String, Object> loaded = loadProperties();
+    // Kafka's fixed 64 KiB would cost a round trip and a wake-up for each such part of a response.
+    loaded.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
     loaded.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
     loaded.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteBufferDeserializer.class);
     return new ConsumerConfig(loaded);
