@@ -176,6 +176,12 @@ public final class ColumnVector {
     return data;
   }
 
+  /** Sets a reserved row of a variable-width column. Rows must be written in ascending order. */
+  public void setBytes(int row, byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, reserveData(row, length), offsets[row], length);
+    offsets[row + 1] = offsets[row] + length;
+  }
+
   /** Makes a reserved row null. Variable-width rows must be written in ascending order. */
   public void setNull(int row) {
     enableNullFlags();

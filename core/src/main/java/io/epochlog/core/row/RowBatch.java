@@ -208,6 +208,11 @@ public final class RowBatch {
     return (long) fixedValueBytesPerRow * rowCount + getVariableWidthBytes(0, rowCount);
   }
 
+  /** Returns the uncompressed size of one row's values of fixed width. */
+  public int getFixedValueBytesPerRow() {
+    return fixedValueBytesPerRow;
+  }
+
   /** Returns the uncompressed size of one row's values. */
   public long getValueBytes(int row) {
     return fixedValueBytesPerRow + getVariableWidthBytes(row, row + 1);

@@ -224,10 +224,7 @@ public final class RowBuilder {
           "a value of %d bytes takes the row past the limit of %d bytes"
               .formatted(length, RowBatch.MAX_ROW_BYTES));
     }
-    ColumnVector vector = batch.getColumn(column);
-    int[] offsets = vector.getOffsets();
-    System.arraycopy(source, offset, vector.reserveData(row, length), offsets[row], length);
-    offsets[row + 1] = offsets[row] + length;
+    batch.getColumn(column).setBytes(row, source, offset, length);
     variableWidthBytes += length;
     return markAssigned(states[column]);
   }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.annotations.VisibleForTesting;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.PayloadRun;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.ColumnType.Kind;
 import java.io.EOFException;
@@ -30,6 +32,7 @@ final class AvroDecoder implements PayloadDecoder {
   private final Schema rootType;
   private final NullToastFields nullToastFields;
   private final ValueReader root;
+  private final @Nullable AvroColumnDecoder columnDecoder;
   private boolean usesFastPath = true;
 
   private interface ValueReader {
@@ -41,6 +44,11 @@ final class AvroDecoder implements PayloadDecoder {
     rootType = type;
     nullToastFields = NullToastFields.fromAvro(type);
     root = createReader(type, target);
+    columnDecoder =
+        type.getType() == Schema.Type.RECORD && target instanceof FieldTarget.Container container
+            ? AvroColumnDecoder.createDecoder(
+                type, matchFields(type, container), writer.getSchema())
+            : null;
   }
 
   @VisibleForTesting
@@ -60,6 +68,15 @@ final class AvroDecoder implements PayloadDecoder {
       throw AvroInput.createError("unexpected end of input");
     } catch (IOException | AvroRuntimeException e) {
       throw AvroInput.createError("a number is malformed");
+    }
+  }
+
+  @Override
+  public void decodeRun(PayloadRun run, RowBatch output) {
+    if (columnDecoder == null) {
+      run.endRun(0);
+    } else {
+      columnDecoder.decodeRun(run, output);
     }
   }
 
@@ -155,15 +172,17 @@ final class AvroDecoder implements PayloadDecoder {
     };
   }
 
+  private static List<@Nullable FieldTarget> matchFields(
+      Schema type, FieldTarget.Container container) {
+    return container.matchFields(
+        type.getFields().stream()
+            .map(field -> Stream.concat(Stream.of(field.name()), field.aliases().stream()).toList())
+            .toList());
+  }
+
   private ValueReader createRecordReader(Schema type, FieldTarget.Container container) {
     List<Schema.Field> fields = type.getFields();
-    List<@Nullable FieldTarget> targets =
-        container.matchFields(
-            fields.stream()
-                .map(
-                    field ->
-                        Stream.concat(Stream.of(field.name()), field.aliases().stream()).toList())
-                .toList());
+    List<@Nullable FieldTarget> targets = matchFields(type, container);
     ValueReader[] readers = new ValueReader[fields.size()];
     AvroFieldPlan plan = new AvroFieldPlan(fields.size());
     for (Schema.Field field : fields) {

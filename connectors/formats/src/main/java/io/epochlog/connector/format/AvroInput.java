@@ -26,8 +26,8 @@ final class AvroInput {
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final long CONTINUATION_BITS = 0x8080808080808080L;
-  private static final int MAX_INT_BYTES = 5;
-  private static final int MAX_LONG_BYTES = 10;
+  static final int MAX_INT_BYTES = 5;
+  static final int MAX_LONG_BYTES = 10;
 
   private final byte[] data;
   private final int end;

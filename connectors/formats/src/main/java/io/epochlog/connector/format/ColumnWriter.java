@@ -28,12 +28,12 @@ final class ColumnWriter {
   private static final int MAX_DECIMAL_SCALE = 20_000;
 
   /** Debezium's stand-ins for PostgreSQL's infinite timestamps are beyond this, in every unit. */
-  private static final long MAX_FINITE_COUNT = 9_223_372_036_000_000_000L;
+  static final long MAX_FINITE_COUNT = 9_223_372_036_000_000_000L;
 
   /** PostgreSQL's first and last dates. Debezium encodes infinite dates as days outside them. */
-  private static final long MIN_FINITE_EPOCH_DAY = -2_440_588;
+  static final long MIN_FINITE_EPOCH_DAY = -2_440_588;
 
-  private static final long MAX_FINITE_EPOCH_DAY = 2_145_042_905;
+  static final long MAX_FINITE_EPOCH_DAY = 2_145_042_905;
 
   private final Schema schema;
   private final Kind[] kinds;
@@ -65,6 +65,10 @@ final class ColumnWriter {
 
   static InputException createTypeError(String actual) {
     return new InputException("got " + actual + ", which needs a column of another type");
+  }
+
+  Schema getSchema() {
+    return schema;
   }
 
   Kind getKind(int column) {

@@ -2,13 +2,19 @@ package io.epochlog.connector.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Suppliers;
 import com.google.common.base.Utf8;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.JsonRunParser;
+import io.epochlog.connector.text.PayloadRun;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes JSON, which a byte order mark or a schema registry's header may precede. */
 final class JsonDecoder implements PayloadDecoder {
@@ -17,6 +23,7 @@ final class JsonDecoder implements PayloadDecoder {
   private static final byte[] NULL_LITERAL = "null".getBytes(UTF_8);
 
   private final JsonObjectParser parser;
+  private final Supplier<@Nullable JsonRunParser> runParser;
 
   JsonDecoder(Schema schema, RecordFormat format, FieldTarget target) {
     parser =
@@ -26,6 +33,11 @@ final class JsonDecoder implements PayloadDecoder {
             format.getMapping().times(),
             format.getConventions(),
             "a record holds one whole JSON object");
+    runParser =
+        Suppliers.memoize(
+            () ->
+                JsonRunParser.createParser(
+                    schema, target, format.getMapping().times(), format.getConventions()));
   }
 
   /** Returns the index at which the text of {@code data[start, end)} begins. */
@@ -71,6 +83,20 @@ final class JsonDecoder implements PayloadDecoder {
     int start = trimStart(data, skipPrefix(data, prefixStart, end), end);
     return startsWith(data, start, end, NULL_LITERAL)
         && trimEnd(data, start, end) == start + NULL_LITERAL.length;
+  }
+
+  @Override
+  public void decodeRun(PayloadRun run, RowBatch output) {
+    JsonRunParser current = runParser.get();
+    if (current == null) {
+      run.endRun(0);
+      return;
+    }
+    int[] positions = run.getPositions();
+    for (int index = 0; index < run.getCount(); index++) {
+      positions[index] = skipPrefix(run.getData(), positions[index], run.getEnds()[index]);
+    }
+    current.parseRun(run, output);
   }
 
   JsonObjectParser getParser() {

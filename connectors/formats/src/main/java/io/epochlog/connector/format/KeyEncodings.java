@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.epochlog.connector.text.UuidText;
 import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.schema.ColumnType.Kind;
 import java.nio.charset.StandardCharsets;
@@ -24,9 +25,6 @@ final class KeyEncodings {
 
   /** The key columns whose encodings fit a mask. */
   static final int MAX_COLUMN_COUNT = Long.SIZE / COUNT_PER_COLUMN;
-
-  private static final int UUID_LENGTH = 36;
-  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
 
   private KeyEncodings() {}
 
@@ -77,8 +75,8 @@ final class KeyEncodings {
   static long matchPlainText(ColumnVector column, int row, byte[] data, int start, int end) {
     Kind kind = column.getDefinition().type().kind();
     if (kind == Kind.UUID) {
-      return isUuidText(
-              column.getLongVector(0)[row], column.getLongVector(1)[row], data, start, end)
+      return UuidText.isCanonical(
+              column.getLongVector(0)[row], column.getLongVector(1)[row], data, start, end - start)
           ? 1
           : 0;
     }
@@ -123,28 +121,5 @@ final class KeyEncodings {
 
   private static byte[] encodeText(Object value) {
     return value.toString().getBytes(StandardCharsets.UTF_8);
-  }
-
-  /** Returns whether the bytes are what {@link java.util.UUID#toString} gives for those bits. */
-  private static boolean isUuidText(long highBits, long lowBits, byte[] data, int start, int end) {
-    return end - start == UUID_LENGTH
-        && data[start + 8] == '-'
-        && data[start + 13] == '-'
-        && data[start + 18] == '-'
-        && data[start + 23] == '-'
-        && isHexText(highBits >>> 32, data, start, 8)
-        && isHexText(highBits >>> 16, data, start + 9, 4)
-        && isHexText(highBits, data, start + 14, 4)
-        && isHexText(lowBits >>> 48, data, start + 19, 4)
-        && isHexText(lowBits, data, start + 24, 12);
-  }
-
-  private static boolean isHexText(long bits, byte[] data, int start, int digitCount) {
-    int difference = 0;
-    for (int index = 0; index < digitCount; index++) {
-      int digit = (int) (bits >>> (4 * (digitCount - 1 - index))) & 0xf;
-      difference |= data[start + index] ^ HEX_DIGITS[digit];
-    }
-    return difference == 0;
   }
 }

@@ -69,6 +69,10 @@ final class MetadataColumns {
     }
   }
 
+  boolean isEmpty() {
+    return setters.length == 0;
+  }
+
   void setColumns(RowBuilder row, SourceRecord record) {
     for (ColumnSetter setter : setters) {
       setter.setColumn(row, record);

@@ -1,5 +1,7 @@
 package io.epochlog.connector.format;
 
+import io.epochlog.connector.text.PayloadRun;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 
 /** Sets columns from the key or the value of a record. Not thread-safe. */
@@ -12,6 +14,15 @@ interface PayloadDecoder {
    * @throws DecoderUnavailableException if that cannot be decided now
    */
   void decodePayload(RowBuilder row, byte[] data, int start, int end);
+
+  /**
+   * Writes the columns of the first values of {@code run} to the reserved rows of {@code output},
+   * exactly as {@link #decodePayload} would, and ends the run after them. It throws nothing: a
+   * value that is null, is invalid or is unusual in any way ends the run.
+   */
+  default void decodeRun(PayloadRun run, RowBatch output) {
+    run.endRun(0);
+  }
 
   /** Returns whether {@code data[start, end)} is the format's encoding of null. */
   default boolean isNull(byte[] data, int start, int end) {

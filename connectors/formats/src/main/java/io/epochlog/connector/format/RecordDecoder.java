@@ -5,12 +5,16 @@ import io.epochlog.connector.text.FieldPath;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
 import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.PayloadRun;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.InvalidValueException;
+import io.epochlog.core.row.KeyHasher;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +29,8 @@ public final class RecordDecoder {
   private final MetadataColumns metadata;
   private final PayloadDecoder values;
   private final PlaceholderCheck placeholders;
+  private final KeyHasher keyHasher;
+  private final int[] keyIndexes;
   private final @Nullable ChangeEventDecoder changeEvents;
 
   /** The key columns that the mapping takes from the value. */
@@ -41,6 +47,8 @@ public final class RecordDecoder {
     metadata = new MetadataColumns(schema, format);
     values = format.createValueDecoder(schema, target);
     placeholders = new PlaceholderCheck(schema, format);
+    keyHasher = new KeyHasher(schema);
+    keyIndexes = schema.getKeyIndexes();
     valueKeyColumns = format.findKeyColumns(schema, FieldPath.VALUE_ROOT);
     changeEvents =
         format.hasChangeEvents()
@@ -64,6 +72,46 @@ public final class RecordDecoder {
     } else {
       changeEvents.appendRows(record, output, vnodes);
     }
+  }
+
+  /** Returns false if {@link #appendRun} never appends a row. */
+  public boolean supportsRuns() {
+    return changeEvents == null && metadata.isEmpty() && !placeholders.hasFieldsToCheck();
+  }
+
+  /**
+   * Appends the rows of the first values of {@code run}, as {@link #appendValue} would, and returns
+   * their number. It throws nothing, and leaves the next value to the methods for one record.
+   */
+  public int appendRun(PayloadRun run, RowBatch output, VnodeRange vnodes) {
+    if (!supportsRuns()) {
+      return 0;
+    }
+    int firstRow = output.reserveRows(run.getCount());
+    run.loadValues();
+    values.decodeRun(run, output);
+    for (int keyIndex : keyIndexes) {
+      ColumnVector key = output.getColumn(keyIndex);
+      for (int index = 0; key.mayHaveNulls() && index < run.getCount(); index++) {
+        if (key.isNull(firstRow + index)) {
+          run.endRun(index);
+        }
+      }
+    }
+    UnavailableValues unavailableValues = format.getDebezium().unavailableValues();
+    int row = firstRow;
+    try {
+      for (; row < firstRow + run.getCount(); row++) {
+        unavailableValues.checkRow(output, row);
+        output.getVnodes()[row] = keyHasher.computeVnode(output, row, vnodes);
+      }
+    } catch (InputException _) {
+      // The method for one record reports it.
+    }
+    Arrays.fill(output.getOperationCodes(), firstRow, row, Operation.INSERT.getCode());
+    Arrays.fill(output.getSequences(), firstRow, row, 0);
+    output.commitRows(row - firstRow);
+    return row - firstRow;
   }
 
   /** Returns null unless the record is a change event with a new row. */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.primitives.Ints;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.PayloadRun;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.row.RowBuilder;
 import io.epochlog.core.schema.Schema;
 import java.util.HashMap;
@@ -50,6 +52,26 @@ final class RegistryDecoder implements PayloadDecoder {
   @Override
   public void decodePayload(RowBuilder row, byte[] data, int start, int end) {
     getDecoder(data, start, end).decodePayload(row, data, start + HEADER_BYTES, end);
+  }
+
+  /** Converts only values with the schema of the last single one, so it needs no registry. */
+  @Override
+  public void decodeRun(PayloadRun run, RowBatch output) {
+    if (lastDecoder == null) {
+      run.endRun(0);
+      return;
+    }
+    for (int index = 0; index < run.getCount(); index++) {
+      int start = run.getPositions()[index];
+      int end = run.getEnds()[index];
+      if (hasHeader(run.getData(), start, end)
+          && readSchemaId(run.getData(), start, end) == lastId) {
+        run.getPositions()[index] = start + HEADER_BYTES;
+      } else {
+        run.endRun(index);
+      }
+    }
+    lastDecoder.decodeRun(run, output);
   }
 
   @Override

@@ -1,15 +1,12 @@
 package io.epochlog.connector.text;
 
-import io.epochlog.core.row.RowBuilder;
-
 /**
  * Converts the usual spellings of JSON values in one pass; see
  * journal/decisions/parser-fast-paths.md.
  *
- * <p>Each method reads the value at {@code start}, sets the column as {@link JsonValueParser}
- * would, and returns the index after the value, which is below {@code end}. For any other text it
- * sets nothing and returns {@link #NO_MATCH}. The array must have {@link #MARGIN_BYTES} from {@code
- * start}.
+ * <p>Each method reads the value at {@code start}, stores it as {@link JsonValueParser} would in a
+ * long vector, and returns the index after the value, which is below {@code end}. For any other
+ * text it returns {@link #NO_MATCH}. The array must have {@link #MARGIN_BYTES} from {@code start}.
  */
 final class JsonFastPath {
   static final int NO_MATCH = -1;
@@ -25,28 +22,28 @@ final class JsonFastPath {
     return (int) Words.getWord(data, start) == NULL_WORD && start + 4 < end ? start + 4 : NO_MATCH;
   }
 
-  static int parseBoolean(RowBuilder row, int column, byte[] data, int start, int end) {
+  static int parseBoolean(byte[] data, int start, int end, long[] output, int index) {
     long word = Words.getWord(data, start);
     boolean isTrue = (int) word == TRUE_WORD;
     int next = start + (isTrue ? 4 : 5);
     if (next >= end || !(isTrue || (word & 0xff_ffff_ffffL) == FALSE_WORD)) {
       return NO_MATCH;
     }
-    row.setBoolean(column, isTrue);
+    output[index] = isTrue ? 1 : 0;
     return next;
   }
 
-  /** Takes up to 15 digits. */
-  static int parseInteger(RowBuilder row, int column, byte[] data, int start, int end) {
+  /** Takes up to 15 digits. The caller checks the range of its column. */
+  static int parseInteger(byte[] data, int start, int end, long[] output, int index) {
     int digit = data[start] - '0';
     if (data[start + 1] != ',' || (char) digit > 9 || start + 1 >= end) {
-      return parseAnyInteger(row, column, data, start, end);
+      return parseAnyInteger(data, start, end, output, index);
     }
-    row.setLong(column, digit);
+    output[index] = digit;
     return start + 1;
   }
 
-  private static int parseAnyInteger(RowBuilder row, int column, byte[] data, int start, int end) {
+  private static int parseAnyInteger(byte[] data, int start, int end, long[] output, int index) {
     int signMask = getSignMask(data[start]);
     long word = Words.getWord(data, start - signMask);
     int digitCount = Words.countDigits(word);
@@ -64,13 +61,13 @@ final class JsonFastPath {
     if (next >= end || !isNumberEnd(data[next])) {
       return NO_MATCH;
     }
-    row.setLong(column, (magnitude ^ signMask) - signMask);
+    output[index] = (magnitude ^ signMask) - signMask;
     return next;
   }
 
   /** Takes up to 8 digits before the point, and no exponent. */
   static int parseFloating(
-      RowBuilder row, int column, byte[] data, int start, int end, boolean isFloat32) {
+      byte[] data, int start, int end, boolean isFloat32, long[] output, int index) {
     int signMask = getSignMask(data[start]);
     long word = Words.getWord(data, start - signMask);
     int wholeCount = Words.countDigits(word);
@@ -99,41 +96,28 @@ final class JsonFastPath {
       return NO_MATCH;
     }
     double value = magnitude * (signMask | 1);
-    if (isFloat32) {
-      row.setFloat(column, (float) value);
-    } else {
-      row.setDouble(column, value);
-    }
+    output[index] =
+        isFloat32
+            ? Integer.toUnsignedLong(Float.floatToRawIntBits((float) value))
+            : Double.doubleToRawLongBits(value);
     return next;
   }
 
-  static int parseString(RowBuilder row, int column, byte[] data, int start, int end) {
-    int next = findStringEnd(data, start, end);
-    if (next != NO_MATCH) {
-      row.setBytes(column, data, start + 1, next - start - 2);
-    }
-    return next;
-  }
-
-  static int parseUuid(RowBuilder row, int column, byte[] data, int start, int end) {
-    int next = start + ValueParser.UUID_LENGTH + 2;
-    boolean isMatch =
-        next < end
-            && data[start] == '"'
-            && data[next - 1] == '"'
-            && ValueParser.trySetUuid(row, column, data, start + 1, next - 1);
-    return isMatch ? next : NO_MATCH;
+  /** Takes a string that has the length of a UUID with hyphens, and stores nothing. */
+  static int findUuidEnd(byte[] data, int start, int end) {
+    int next = start + UuidText.LENGTH + 2;
+    return next < end && data[start] == '"' && data[next - 1] == '"' ? next : NO_MATCH;
   }
 
   static int parseTimestamp(
-      RowBuilder row, int column, byte[] data, int start, int end, TimeParser times) {
+      byte[] data, int start, int end, TimeParser times, long[] output, int index) {
     int next = findStringEnd(data, start, end);
     long micros =
         next == NO_MATCH ? TimeParser.NOT_ISO : times.parseIsoTimestamp(data, start + 1, next - 1);
     if (micros == TimeParser.NOT_ISO) {
       return NO_MATCH;
     }
-    row.setLong(column, micros);
+    output[index] = micros;
     return next;
   }
 

@@ -27,6 +27,7 @@ public final class JsonObjectParser {
       new IdentityHashMap<>();
   private final Kind[] kinds;
   private final TimeParser times;
+  private final long[] bits = new long[1];
   private boolean usesFastPath = true;
 
   /** Reads a column's values in place of the usual rules. */
@@ -201,16 +202,33 @@ public final class JsonObjectParser {
       return JsonFastPath.parseNull(data, start, end);
     }
     Kind kind = kinds[column];
-    return switch (kind) {
-      case INT8, INT16, INT32, INT64 -> JsonFastPath.parseInteger(row, column, data, start, end);
-      case FLOAT32, FLOAT64 ->
-          JsonFastPath.parseFloating(row, column, data, start, end, kind == Kind.FLOAT32);
-      case STRING -> JsonFastPath.parseString(row, column, data, start, end);
-      case UUID -> JsonFastPath.parseUuid(row, column, data, start, end);
-      case TIMESTAMP -> JsonFastPath.parseTimestamp(row, column, data, start, end, times);
-      case BOOLEAN -> JsonFastPath.parseBoolean(row, column, data, start, end);
-      default -> JsonFastPath.NO_MATCH;
-    };
+    int next =
+        switch (kind) {
+          case INT8, INT16, INT32, INT64 -> JsonFastPath.parseInteger(data, start, end, bits, 0);
+          case FLOAT32, FLOAT64 ->
+              JsonFastPath.parseFloating(data, start, end, kind == Kind.FLOAT32, bits, 0);
+          case STRING -> JsonFastPath.findStringEnd(data, start, end);
+          case UUID -> JsonFastPath.findUuidEnd(data, start, end);
+          case TIMESTAMP -> JsonFastPath.parseTimestamp(data, start, end, times, bits, 0);
+          case BOOLEAN -> JsonFastPath.parseBoolean(data, start, end, bits, 0);
+          default -> JsonFastPath.NO_MATCH;
+        };
+    if (next == JsonFastPath.NO_MATCH) {
+      return next;
+    }
+    switch (kind) {
+      case FLOAT32 -> row.setFloat(column, Float.intBitsToFloat((int) bits[0]));
+      case FLOAT64 -> row.setDouble(column, Double.longBitsToDouble(bits[0]));
+      case STRING -> row.setBytes(column, data, start + 1, next - start - 2);
+      case BOOLEAN -> row.setBoolean(column, bits[0] != 0);
+      case UUID -> {
+        return ValueParser.trySetUuid(row, column, data, start + 1, next - 1)
+            ? next
+            : JsonFastPath.NO_MATCH;
+      }
+      default -> row.setLong(column, bits[0]);
+    }
+    return next;
   }
 
   private void parseFieldValue(

@@ -22,8 +22,6 @@ public final class ValueParser {
   /** Longer text is converted through a string, so that no parser retains a large buffer. */
   private static final int MAX_BUFFERED_TEXT_LENGTH = 64 << 10;
 
-  private static final int UUID_DIGIT_COUNT = 32;
-  static final int UUID_LENGTH = 36;
   private static final String[] TRUE_WORDS = {"true", "t", "1", "yes", "y", "on"};
   private static final String[] FALSE_WORDS = {"false", "f", "0", "no", "n", "off"};
 
@@ -237,31 +235,18 @@ public final class ValueParser {
 
   /** Sets a uuid column if the text is 32 hexadecimal digits, with or without the four hyphens. */
   public static boolean trySetUuid(RowBuilder row, int column, byte[] text, int start, int end) {
-    boolean hasHyphens =
-        end - start == UUID_LENGTH
-            && text[start + 8] == '-'
-            && text[start + 13] == '-'
-            && text[start + 18] == '-'
-            && text[start + 23] == '-';
-    if (!hasHyphens && end - start != UUID_DIGIT_COUNT) {
+    if (!UuidText.hasUuidLayout(text, start, end - start)) {
       return false;
     }
-    int gap = hasHyphens ? 1 : 0;
-    long first = Words.parseHexDigits(Words.getWord(text, start));
-    long second = Words.parseHexDigits(joinGroups(text, start + 8 + gap, gap));
-    long third = Words.parseHexDigits(joinGroups(text, start + 16 + 3 * gap, gap));
-    long fourth = Words.parseHexDigits(Words.getWord(text, end - 8));
+    long first = UuidText.parseQuarter(text, start, end - start, 0);
+    long second = UuidText.parseQuarter(text, start, end - start, 1);
+    long third = UuidText.parseQuarter(text, start, end - start, 2);
+    long fourth = UuidText.parseQuarter(text, start, end - start, 3);
     if ((first | second | third | fourth) < 0) {
       return false;
     }
     row.setUuid(column, (first << 32) | second, (third << 32) | fourth);
     return true;
-  }
-
-  /** Returns four bytes from {@code start}, and the four that follow {@code gap} further bytes. */
-  private static long joinGroups(byte[] text, int start, int gap) {
-    return (Words.getWord(text, start) & 0xffffffffL)
-        | (Words.getWord(text, start + 4 + gap) << 32);
   }
 
   /** Returns the value of up to 15 hexadecimal digits, or below 0 if one is another character. */

@@ -1,8 +1,10 @@
 package io.epochlog.connector.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.core.row.InvalidValueException;
 import io.epochlog.core.row.Operation;
@@ -71,6 +73,53 @@ class JsonFastPathTest {
     assertThat(acceptedCount).isBetween(CASE_COUNT / 5, CASE_COUNT * 4 / 5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"unknown_fields, ignore", "timestamp_unit, milliseconds", "time_zone, Europe/Paris"})
+  void givesTheRowsOfTheGeneralPathInRuns(String option, String value) {
+    FieldMapping mapping =
+        FieldMapping.parse(ConnectorOptions.create("file", Path.of(".")).withOption(option, value));
+    JsonObjectParser generalParser = createParser(mapping);
+    generalParser.disableFastPath();
+    FieldTarget root = mapping.createTarget(SCHEMA, FieldPath.VALUE_ROOT);
+    JsonRunParser parser =
+        requireNonNull(JsonRunParser.createParser(SCHEMA, root, mapping.times(), Conventions.NONE));
+    int validCount = 0;
+    int laterRowCount = 0;
+    for (int layout = 0; layout < CASE_COUNT / 16; layout++) {
+      List<byte[]> records = new ArrayList<>();
+      List<String> expected = new ArrayList<>();
+      for (int index = 0; index < 8; index++) {
+        byte[] json = mutateBytes(createRecord(new Random(layout * 7919L)).getBytes(UTF_8));
+        records.add(random.nextInt(30) == 0 ? Arrays.copyOf(json, json.length - 1) : json);
+        expected.add(parseRecord(generalParser, json, records.getLast().length));
+        validCount += expected.getLast().startsWith("[") ? 1 : 0;
+      }
+      for (int first = 0; first < records.size(); first++) {
+        int count = parseRun(parser, records.subList(first, records.size()));
+        for (int row = 0; row < count; row++) {
+          assertThat(formatRow(row)).isEqualTo(expected.get(first++));
+        }
+        laterRowCount += Math.max(0, count - 1);
+      }
+    }
+    assertThat(laterRowCount).isGreaterThan(validCount / 3);
+  }
+
+  private int parseRun(JsonRunParser parser, List<byte[]> records) {
+    PayloadRun run = new PayloadRun();
+    byte[] data = Bytes.concat(records.toArray(byte[][]::new));
+    run.startRun(Arrays.copyOf(data, data.length + PayloadRun.PADDING_BYTES));
+    int start = 0;
+    for (byte[] record : records) {
+      assertThat(run.tryAddValue(start, record.length)).isTrue();
+      start += record.length;
+    }
+    rows.clear();
+    rows.reserveRows(records.size());
+    parser.parseRun(run, rows);
+    return run.getCount();
+  }
+
   private static JsonObjectParser createParser(FieldMapping mapping) {
     FieldTarget root = mapping.createTarget(SCHEMA, FieldPath.VALUE_ROOT);
     return new JsonObjectParser(SCHEMA, root, mapping.times(), Conventions.NONE, "");
@@ -87,9 +136,13 @@ class JsonFastPathTest {
     } catch (InputException | InvalidValueException e) {
       return e.toString();
     }
+    return formatRow(0);
+  }
+
+  private String formatRow(int row) {
     return Arrays.deepToString(
         IntStream.range(0, TYPES.size())
-            .mapToObj(column -> rows.getColumn(column).getObject(0))
+            .mapToObj(column -> rows.getColumn(column).getObject(row))
             .toArray());
   }
 

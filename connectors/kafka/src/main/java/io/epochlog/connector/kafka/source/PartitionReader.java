@@ -61,6 +61,7 @@ final class PartitionReader {
   private final Fetcher fetcher;
   private final String splitId;
   private final RecordHandler handler;
+  private final RunConverter runs;
   private final PendingDeadLetters letters;
   private final PartitionHistory history;
   private final TopicGuard guard;
@@ -149,6 +150,7 @@ final class PartitionReader {
         stageEnds.isEmpty()
             ? endOffset
             : Math.min(endOffset, TopicState.getOrZero(stageEnds, partition));
+    runs = new RunConverter(handler.getConverter(), split, partition, limitOffset, placement);
   }
 
   String getSplitId() {
@@ -443,9 +445,15 @@ final class PartitionReader {
     try {
       while (hasRecord(chunk)
           && output.getRowCount() < rowCountLimit
-          && output.getValueBytes() < valueBytesLimit
-          && convertRecord(chunk, output)) {
-        recordIndex++;
+          && output.getValueBytes() < valueBytesLimit) {
+        int count =
+            followsNewGap
+                ? 0
+                : runs.appendRun(chunk, recordIndex, output, rowCountLimit, valueBytesLimit);
+        if (count == 0 && !convertRecord(chunk, output)) {
+          break;
+        }
+        recordIndex += Math.max(1, count);
       }
     } catch (DecoderUnavailableException e) {
       if (e.getMessage() != null) {

@@ -64,6 +64,10 @@ final class RecordHandler {
     }
   }
 
+  RecordConverter getConverter() {
+    return converter;
+  }
+
   /** See {@link RecordConverter#setFieldHistory}. */
   void setFieldHistory(int partition, FieldHistory history) {
     converter.setFieldHistory(partition, history);

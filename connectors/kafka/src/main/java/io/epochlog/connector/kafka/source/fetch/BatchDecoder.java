@@ -5,6 +5,7 @@ import io.epochlog.connector.kafka.source.topic.OpenTransaction;
 import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import io.epochlog.connector.kafka.source.topic.TransactionOutcomes;
 import io.epochlog.connector.text.JsonObjectParser;
+import io.epochlog.connector.text.PayloadRun;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
@@ -152,7 +153,7 @@ public final class BatchDecoder implements AutoCloseable {
         new RecordChunk(
             start,
             entries,
-            Arrays.copyOf(data.array(), dataBytes),
+            Arrays.copyOf(data.array(), dataBytes == 0 ? 0 : dataBytes + PayloadRun.PADDING_BYTES),
             getPosition(),
             storedBytesPerOffset);
     entries = new ArrayList<>();

@@ -8,6 +8,7 @@ import io.epochlog.connector.format.RecordHeader;
 import io.epochlog.connector.format.SourceRecord;
 import io.epochlog.connector.kafka.source.topic.KafkaOptions;
 import io.epochlog.connector.text.InputException;
+import io.epochlog.connector.text.PayloadRun;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
@@ -114,6 +115,16 @@ public final class RecordConverter {
       throw new InputException(
           "the record has no value; set tombstones to skip or delete, and run job update");
     }
+  }
+
+  /** See {@link RecordDecoder#supportsRuns}. */
+  public boolean supportsRuns() {
+    return decoder.supportsRuns();
+  }
+
+  /** See {@link RecordDecoder#appendRun}. */
+  public int appendRun(PayloadRun run, RowBatch output, VnodeRange vnodes) {
+    return decoder.appendRun(run, output, vnodes);
   }
 
   /**

@@ -71,6 +71,18 @@ public final class PlacementCheck {
   }
 
   /**
+   * Returns true only if {@link #checkRows} would accept {@code row} and leave the claim as it is.
+   */
+  public boolean acceptsRow(SourceRecord record, RowBatch rows, int row) {
+    try {
+      return (!isEnforced || claim.isAgreed())
+          && matcher.matchesAllRules(claim.rules(), record, rows, row);
+    } catch (DecoderUnavailableException _) {
+      return false;
+    }
+  }
+
+  /**
    * Checks the rows from {@code firstRow}, which {@code record} has given.
    *
    * @throws DecoderUnavailableException if the schema of the record key is not available now

@@ -46,8 +46,7 @@ public final class PlacementMatcher {
   }
 
   /** Returns whether each of {@code rules} places {@code record}, which has given {@code row}. */
-  private boolean matchesAllRules(
-      PlacementRules rules, SourceRecord record, RowBatch rows, int row) {
+  boolean matchesAllRules(PlacementRules rules, SourceRecord record, RowBatch rows, int row) {
     if (rules.moduloMask() != 0 && (rules.moduloMask() & ~matchModulo(record, rows, row)) != 0) {
       return false;
     }
