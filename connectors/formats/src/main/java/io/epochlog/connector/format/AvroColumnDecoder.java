@@ -3,6 +3,7 @@ package io.epochlog.connector.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.math.LongMath;
+import com.google.common.primitives.Ints;
 import io.epochlog.connector.format.AvroColumnReader.Branches;
 import io.epochlog.connector.text.FieldTarget;
 import io.epochlog.connector.text.PayloadRun;
@@ -176,12 +177,11 @@ final class AvroColumnDecoder {
   }
 
   private static AvroColumnReader createIntegerReader(Schema type, long min, long max, int factor) {
-    return type.getType() == Schema.Type.LONG
-        ? new AvroColumnReader.Integers(AvroInput.MAX_LONG_BYTES, min, max, factor)
-        : new AvroColumnReader.Integers(
-            AvroInput.MAX_INT_BYTES,
-            Math.max(min, Integer.MIN_VALUE),
-            Math.min(max, Integer.MAX_VALUE),
-            factor);
+    if (type.getType() == Schema.Type.LONG) {
+      return new AvroColumnReader.Integers(AvroInput.MAX_LONG_BYTES, min, max, factor);
+    }
+    int intMin = Ints.saturatedCast(min);
+    int intMax = Ints.saturatedCast(max);
+    return new AvroColumnReader.Integers(AvroInput.MAX_INT_BYTES, intMin, intMax, factor);
   }
 }

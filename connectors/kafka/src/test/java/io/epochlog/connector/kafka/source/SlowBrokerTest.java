@@ -15,12 +15,15 @@ import io.epochlog.testing.KafkaCluster;
 import io.epochlog.testing.KafkaTopic;
 import io.epochlog.testing.SourceDriver;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -124,6 +127,7 @@ class SlowBrokerTest {
       sendSignal(cluster.getBrokerProcess(1), "STOP");
       sendRow(0, 2, 2);
       driver.pollRows(3);
+      assertThat(getUnconfirmedOffset(driver)).isOne();
       job.close();
       sendSignal(cluster.getBrokerProcess(1), "CONT");
       if (confirmsLater) {
@@ -242,5 +246,23 @@ class SlowBrokerTest {
                 .start()
                 .waitFor())
         .isZero();
+    if (signal.equals("STOP")) {
+      // The other threads run on until the kernel has scheduled the one that takes the signal.
+      await().pollInterval(Duration.ofMillis(1)).until(() -> isStopped(broker));
+    }
+  }
+
+  private static boolean isStopped(ProcessHandle broker) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc", Long.toString(broker.pid()), "task"))) {
+      for (Path thread : threads.toList()) {
+        if (!Files.readString(thread.resolve("status")).contains("State:\tT")) {
+          return false;
+        }
+      }
+      return true;
+    } catch (NoSuchFileException _) {
+      // A thread has ended meanwhile.
+      return false;
+    }
   }
 }
