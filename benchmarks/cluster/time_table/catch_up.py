@@ -6,7 +6,7 @@ from .machines import COLUMNS, measure_machine
 from .run import Interval, Run, format_table, get_percentile, read_records
 
 CAUGHT_UP_S = 2
-FIGURES = ["Catch-up, s", "Bare client, s", "First commit, s", "Longest time without a commit, s", "Updates", "Without a statement, %"]
+FIGURES = ["Catch-up, s", "Bare client, s", "Its second run, s", "First commit, s", "Longest time without a commit, s", "Updates", "Without a statement, %"]
 
 
 def measure_shard(run: Run, shard: str, start: float) -> Optional[dict[str, float]]:
@@ -25,7 +25,7 @@ def measure_shard(run: Run, shard: str, start: float) -> Optional[dict[str, floa
     references = read_records(run.directory / shard / "reference.jsonl")
     values = [
         end - start,
-        references[-1]["reference"]["seconds"] if references else float("nan"),
+        *([reference["reference"]["seconds"] for reference in references] + 2 * [float("nan")])[:2],
         commit_times[0] - start,
         max(later - earlier for earlier, later in zip([start, *commit_times], commit_times)),
         samples[-1]["updates"] - samples[0]["updates"],
