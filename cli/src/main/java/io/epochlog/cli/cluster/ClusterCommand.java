@@ -4,6 +4,7 @@ import io.epochlog.cli.common.ClientCommand;
 import io.epochlog.client.admin.AdminClient;
 import io.epochlog.coordinator.CoordinatorNode;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.tls.Role;
 import java.io.IOException;
@@ -199,5 +200,32 @@ public final class ClusterCommand extends ClientCommand {
               .formatted(files.getNodeDirectory(node.id()), node.host(), node.role().getName()));
     }
     printLine("Client commands take --config " + files.getClientConfigFile());
+  }
+
+  @Command(
+      name = "create-credentials",
+      description = {
+        "Write one certificate for each role, for nodes whose configuration comes from a template.",
+        "Run it again with the same output directory to replace missing or expired ones."
+      })
+  void createCredentials(
+      @Parameters(paramLabel = "CLUSTER_ID", description = "A name that no other cluster has.")
+          String clusterId,
+      @Option(
+              names = "--output",
+              paramLabel = "DIR",
+              required = true,
+              description = "The output directory.")
+          Path outputDirectory,
+      @Option(names = CredentialIssuer.REPLACE_OPTION, description = REPLACE_DESCRIPTION)
+          boolean replacesAuthority)
+      throws IOException {
+    if (clusterId.isBlank()) {
+      throw new CommandException("CLUSTER_ID must not be empty");
+    }
+    RoleCredentials.writeFiles(outputDirectory, clusterId, replacesAuthority);
+    printLine(
+        "Each role has a directory in %s. No node needs the directory authority."
+            .formatted(outputDirectory));
   }
 }

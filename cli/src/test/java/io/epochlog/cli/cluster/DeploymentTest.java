@@ -215,6 +215,30 @@ class DeploymentTest {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void issuesOnlyTheMissingCredentialsOfRoles() throws IOException {
+    assertThat(
+            runCommand("cluster", "create-credentials", "fraud", "--output", directory).exitCode())
+        .isZero();
+    byte[] key = Files.readAllBytes(directory.resolve("blob/blob.key"));
+    Files.delete(directory.resolve("worker/worker.crt"));
+
+    assertThat(
+            runCommand("cluster", "create-credentials", "other", "--output", directory).exitCode())
+        .isNotZero();
+    assertThat(
+            runCommand("cluster", "create-credentials", "fraud", "--output", directory).exitCode())
+        .isZero();
+    assertThat(directory.resolve("worker/worker.crt")).exists();
+    assertThat(directory.resolve("blob/blob.key")).hasBinaryContent(key);
+
+    runCommand(
+        "cluster", "create-credentials", "fraud", "--output", directory, "--replace-authority");
+    assertThat(directory.resolve("blob/blob.key")).binaryContent().isNotEqualTo(key);
+    assertThat(directory.resolve("blob/authority.crt"))
+        .hasSameTextualContentAs(directory.resolve("authority/authority.crt"));
+  }
+
   private CommandResult configureCluster(String inventory) throws IOException {
     Path file = Files.writeString(directory.resolve("inventory.yaml"), inventory);
     return runCommand("cluster", "configure", file, "--output", directory.resolve("output"));

@@ -8,16 +8,22 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
-/** One mapping of a YAML file. Every error names the file and the field. */
+/**
+ * One mapping of a YAML file, whose texts may have environment variables. Every error names the
+ * file and the field.
+ */
 final class ConfigSection {
   static final String VERSION_FIELD = "format_version";
   private static final int FORMAT_VERSION = 1;
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\{([A-Za-z_]\\w*)}");
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -106,7 +112,17 @@ final class ConfigSection {
     if (!value.isValueNode() || value.asString().isBlank()) {
       throw createError(field, "expected text, got " + value);
     }
-    return value.asString();
+    return VARIABLE
+        .matcher(value.asString())
+        .replaceAll(match -> Matcher.quoteReplacement(readVariable(field, match.group(1))));
+  }
+
+  private String readVariable(String field, String name) {
+    String value = System.getenv(name);
+    if (value == null || value.isBlank()) {
+      throw createError(field, "the environment variable " + name + " is not set, or is empty");
+    }
+    return value;
   }
 
   String getAddress(String field) {
