@@ -100,6 +100,12 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
       description = "The job's checkpoint_interval.")
   @Nullable String checkpointInterval;
 
+  @Option(
+      names = "--max-barrier-wait",
+      paramLabel = "DURATION",
+      description = "The job's max_barrier_wait.")
+  @Nullable String maxBarrierWait;
+
   @Option(names = "--retention", paramLabel = "DURATION", description = "The job's retention.")
   @Nullable String retention;
 
@@ -263,6 +269,9 @@ public final class BenchCommand extends BaseCommand implements Callable<Integer>
     fields.put("backlog_cap", backlogCap == null ? defaultCap : backlogCap);
     if (checkpointInterval != null) {
       fields.put("checkpoint_interval", checkpointInterval);
+    }
+    if (maxBarrierWait != null) {
+      fields.put("max_barrier_wait", maxBarrierWait);
     }
     if (retention != null) {
       fields.put("retention", retention);
