@@ -265,7 +265,7 @@ public final class SinkTaskClient {
   }
 
   /** Returns whether {@code epoch} was so recent at the last poll that its reads never wait. */
-  boolean isCurrent(long epoch) {
+  public boolean isCurrent(long epoch) {
     return epoch >= firstCurrentEpoch;
   }
 

@@ -261,7 +261,7 @@ public final class Combiner {
       CompletableFuture<Void> outcome =
           CompletableFuture.runAsync(
                   () -> log.getStages().runStage(Stage.STAGE_COMBINE, step::combineRows),
-                  pool.getExecutor())
+                  pool.getExecutor(log.isCurrent(blocks.getFirstEpoch())))
               .whenCompleteAsync((_, _) -> {}, context.loop());
       context.loop().handleOutcome(outcome, _ -> finishStep(step), _ -> outcome.join());
     }

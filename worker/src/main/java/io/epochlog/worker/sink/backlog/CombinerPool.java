@@ -41,6 +41,7 @@ public final class CombinerPool {
   private record ParkedVnode(TableKind kind, int vnode) {}
 
   private final ReaderContext context;
+  private final Supplier<Executor> currentExecutor;
   private final Supplier<Executor> executor;
   private final Map<ParkedVnode, VnodeBacklog> parked = new HashMap<>();
   private final Set<Combiner> combiners = new LinkedHashSet<>();
@@ -51,9 +52,17 @@ public final class CombinerPool {
   /** Creates a pool whose threads start on demand. */
   public CombinerPool(ReaderContext context, NodeRuntime runtime) {
     this.context = context;
+    currentExecutor =
+        Suppliers.memoize(
+            () -> runtime.createBackgroundExecutor("tail-combiner", runtime.getProcessorCount()));
     executor =
         Suppliers.memoize(
             () -> runtime.createBackgroundExecutor("combiner", runtime.getProcessorCount()));
+  }
+
+  /** The short steps of a sink that is current must not queue behind those of a catch-up. */
+  public Executor getExecutor(boolean hasCurrentRows) {
+    return hasCurrentRows ? currentExecutor.get() : getExecutor();
   }
 
   /** Returns whether a later sink task of the sink {@code sinkId} may find tables here. */
