@@ -22,6 +22,7 @@ final class CommitKeys {
             RecordedWriter.RECORDS_KEY,
             LOCKING_WRITERS_KEY,
             CountLayouts.formatRegistryKey(keySpace),
-            KeyList.formatReleasedKey(keySpace)));
+            KeyList.formatReleasedKey(keySpace),
+            KeyList.formatUpdatesKey(keySpace)));
   }
 }

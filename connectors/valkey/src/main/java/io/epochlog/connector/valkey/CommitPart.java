@@ -41,14 +41,14 @@ final class CommitPart {
   private final List<FieldValues> groupAssignments;
   private final MessagePack deletes = new MessagePack();
   private final Set<ByteBuffer> keysWithDeletes = new HashSet<>();
-  private final MessagePack digestEntries = new MessagePack();
+  private final DigestUpdate digestUpdate = new DigestUpdate();
   private final Map<String, List<byte[]>> metadataByKey = new HashMap<>();
-  private final String digestsKey;
+  private final String updatesKey;
 
   CommitPart(KeySpace keySpace, int expectedKeyCount) {
     groupReads = new ArrayList<>(expectedKeyCount);
     groupAssignments = new ArrayList<>(expectedKeyCount);
-    digestsKey = KeyList.formatDigestsKey(keySpace);
+    updatesKey = KeyList.formatUpdatesKey(keySpace);
   }
 
   /** Splits fields into lists that one command of a script can take. */
@@ -117,11 +117,8 @@ final class CommitPart {
         metadataByKey.computeIfAbsent(hashKey, _ -> new ArrayList<>()), field, value);
   }
 
-  /** A null removes the digest. With {@code mustBeAbsent}, the commit depends on its absence. */
-  void setDigestEntry(byte[] digest, byte @Nullable [] entry, boolean mustBeAbsent) {
-    digestEntries.addString(digest);
-    digestEntries.addString(entry);
-    digestEntries.addValue(mustBeAbsent);
+  DigestUpdate getDigestUpdate() {
+    return digestUpdate;
   }
 
   /** Removes and returns the assignments that the values which were read can undo. */
@@ -185,7 +182,13 @@ final class CommitPart {
             pairs.forEach(assignments::addString);
           }
         });
-    return MessagePack.packValues(reads, deletes, assignments, digestsKey, digestEntries);
+    return MessagePack.packValues(
+        reads,
+        deletes,
+        assignments,
+        updatesKey,
+        digestUpdate.packChanges(),
+        digestUpdate.hasReplacement());
   }
 
   private static boolean startsWith(List<byte[]> fields, List<byte[]> prefix) {

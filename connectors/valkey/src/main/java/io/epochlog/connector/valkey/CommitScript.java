@@ -60,7 +60,6 @@ final class CommitScript {
 
   private final Jedis client;
   private final ValkeyOptions options;
-  private final SinkClaim claim;
   private final RowLayout layout;
   private final @Nullable ChangeFilter filter;
   private final String token;
@@ -73,7 +72,6 @@ final class CommitScript {
   private @Nullable SharedState shared;
   private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
   private @Nullable RepeatedKeys repeatedKeys;
-  private boolean isRetry;
   private boolean isWatching;
   private int unwatchedCommitCount;
   private long scriptCount;
@@ -90,7 +88,6 @@ final class CommitScript {
       throws IOException {
     this.client = client;
     this.options = options;
-    this.claim = claim;
     this.layout = layout;
     this.filter = filter;
     this.token = token;
@@ -129,7 +126,7 @@ final class CommitScript {
     if (stagedPartCount == 0) {
       lock.selectAllKeys();
     }
-    if (!tryPlanPart(planner, state -> planner.planChanges(state, false), true)) {
+    if (!tryPlanPart(planner, planner::planChanges, true)) {
       return false;
     }
     stagedPartCount++;
@@ -156,9 +153,14 @@ final class CommitScript {
   boolean tryCommit(List<Change> changes, List<EntryUpdate> updates)
       throws SinkException, IOException {
     PartPlanner planner = new PartPlanner(client, options, layout, filter, changes);
-    boolean assumesNewKeys = stagedPartCount == 0 && !isRetry;
-    isRetry = !tryCommit(planner, state -> planner.planChanges(state, assumesNewKeys), updates);
-    return !isRetry;
+    return tryCommit(planner, planner::planChanges, updates);
+  }
+
+  /** Does the work on the key list that commits have deferred, if that is due. */
+  void mergeKeyList() {
+    if (shared != null) {
+      shared.keyList().mergeDueUpdates();
+    }
   }
 
   /** Forgets one page of the keys that users have deleted on purpose, if a commit has seen any. */
@@ -231,7 +233,9 @@ final class CommitScript {
         acquireLock();
         addReads(new ReadBatch(client, planner.getPart()), planner, isLarge).handleReplies();
       }
-      listedKeys.recordReplacementCount(lock.getReplacementCount());
+      if (listedKeys.recordReplacementCount(lock.getReplacementCount())) {
+        planner.listGroups().forEach(group -> group.isKnownListed = false);
+      }
       planning.planWrites(requireNonNull(shared));
       return true;
     } catch (SinkException e) {
@@ -275,8 +279,7 @@ final class CommitScript {
   private void acquireLock() throws IOException {
     lock.acquireLock(client);
     while (!isStateCurrent()) {
-      shared =
-          SharedState.readState(client, options, claim, layout, listedKeys, lock.getStateVersion());
+      shared = SharedState.readState(client, options, layout, listedKeys, lock.getStateVersion());
       lock.acquireLock(client);
     }
   }

@@ -41,25 +41,12 @@ final class DeletionGuard {
     this.part = part;
   }
 
-  /**
-   * Returns the groups whose fields another client has deleted, before any change is merged.
-   *
-   * @param assumesNewKeys whether a key without fields and counts may count as unlisted. That saves
-   *     a round trip, and the commit script reports a conflict if it is wrong.
-   */
-  List<Group> findMissingGroups(List<Group> groups, boolean assumesNewKeys) throws SinkException {
+  /** Returns the groups whose fields another client has deleted, before any change is merged. */
+  List<Group> findMissingGroups(List<Group> groups) throws SinkException {
     if (!layout.isGrouped()) {
       return List.of();
     }
-    if (assumesNewKeys && shared.keyList().isCompact() && !shared.hasOtherWriters()) {
-      for (Group group : groups) {
-        if (group.isEmpty()) {
-          group.storedEntry = ListEntry.NONE;
-          group.isAssumedUnlisted = true;
-        }
-      }
-    }
-    readEntries(groups, group -> !layout.hasField(group) || !shared.keyList().isKnownListed(group));
+    readEntries(groups, group -> !layout.hasField(group) || !group.isKnownListed);
     List<Group> suspects = new ArrayList<>();
     for (Group group : groups) {
       if (!group.isStaged

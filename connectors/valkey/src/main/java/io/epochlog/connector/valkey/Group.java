@@ -32,8 +32,11 @@ final class Group {
   /** Whether an earlier part of the commit has changed the key, which the server does not show. */
   boolean isStaged;
 
-  /** Whether {@link #storedEntry} was not read, so that the commit script must verify it. */
-  boolean isAssumedUnlisted;
+  /** The key's digest in a {@link DigestMap}, or null if it was not looked up. */
+  byte @Nullable [] digest;
+
+  /** Whether the {@link ListedKeyCache} has the key. */
+  boolean isKnownListed;
 
   boolean isChanged;
 
@@ -47,16 +50,6 @@ final class Group {
 
   Set<String> requireFieldNames() {
     return requireNonNull(storedFieldNames);
-  }
-
-  /** Returns whether the sink has neither a field nor a count for the key. */
-  boolean isEmpty() {
-    for (byte[] value : values) {
-      if (value != null) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Returns the state from which a later part of the commit continues. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.rpc.proto.JobRecord;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ import redis.clients.jedis.resps.ScanResult;
  * The keys that grouped sinks have written, each with a {@link ListEntry}. With it, {@link
  * DeletionGuard} notices that another client has deleted a sink's fields.
  *
- * <p>The <i>compact</i> form has digests of the keys; see {@code digests.lua}. The form of release
+ * <p>The <i>compact</i> form has digests of the keys; see {@link DigestMap}. The form of release
  * 0.5.0 has a field for each key, and a key space that has it keeps it.
  */
 final class KeyList {
@@ -40,9 +41,10 @@ final class KeyList {
   private KeyList(Jedis client, KeySpace keySpace, ListedKeyCache cache) {
     this.keySpace = keySpace;
     this.cache = cache;
-    String digestsKey = formatDigestsKey(keySpace);
     digests =
-        client.hexists(digestsKey, DigestMap.BUCKET_COUNT_FIELD) ? new DigestMap(digestsKey) : null;
+        client.hexists(formatDigestsKey(keySpace), DigestMap.BUCKET_COUNT_FIELD)
+            ? new DigestMap(client, keySpace)
+            : null;
   }
 
   static KeyList openForReads(Jedis client, KeySpace keySpace) {
@@ -70,6 +72,10 @@ final class KeyList {
    */
   static String formatReleasedKey(KeySpace keySpace) {
     return keySpace.formatMetadataKey("deleted-keys", Integer.toString(keySpace.keyColumnCount()));
+  }
+
+  static String formatUpdatesKey(KeySpace keySpace) {
+    return keySpace.formatMetadataKey("key-updates", Integer.toString(keySpace.keyColumnCount()));
   }
 
   static String formatListKey(KeySpace keySpace) {
@@ -105,14 +111,32 @@ final class KeyList {
         formatReplayedKey(writer.getKeySpace()), formatTag(writer.record().getSinkId()), "");
   }
 
-  /** Returns whether a commit script can verify that a key is not listed. */
-  boolean isCompact() {
-    return digests != null;
+  /**
+   * Adds the reads of the entries that are not known to name the sink, which saves {@link
+   * #readEntries} a round trip.
+   */
+  void addReads(ReadBatch batch, List<Group> groups) {
+    if (digests == null) {
+      batch.readMetadata(formatListKey(keySpace), groups, this::assignEntry);
+      return;
+    }
+    List<Group> unknown = new ArrayList<>();
+    for (Group group : groups) {
+      group.isKnownListed = cache.containsKey(group.key);
+      if (!group.isKnownListed) {
+        unknown.add(group);
+      }
+    }
+    if (!unknown.isEmpty()) {
+      digests.addReads(batch, unknown);
+    }
   }
 
-  /** Returns true only if the key's entry names the sink. */
-  boolean isKnownListed(Group group) {
-    return cache.containsKey(group.key);
+  /** Does the work that commits have deferred, if that is due. */
+  void mergeDueUpdates() {
+    if (digests != null) {
+      digests.mergeDueUpdates();
+    }
   }
 
   /** Remembers the entries that a commit has read or written. */
@@ -135,28 +159,27 @@ final class KeyList {
       throws SinkException {
     if (digests == null) {
       ReadBatch batch = new ReadBatch(client, dependentPart);
-      batch.readMetadata(formatListKey(keySpace), groups, this::assignEntry);
+      addReads(batch, groups);
       batch.handleReplies();
     } else {
-      digests.readEntries(client, groups);
+      digests.readEntries(groups);
     }
   }
 
   void writeEntry(CommitPart part, Group group, ListEntry entry) {
-    if (!group.isAssumedUnlisted && entry.equals(group.storedEntry)) {
+    ListEntry previous = group.storedEntry;
+    if (entry.equals(previous)) {
       return;
     }
     group.storedEntry = entry;
-    if (!entry.equals(lastEntry)) {
-      lastEntry = entry;
-      lastPackedEntry = entry.packFields();
-    }
     if (digests != null) {
-      part.setDigestEntry(
-          digests.computeDigest(group.key),
-          entry.isListed() ? lastPackedEntry : null,
-          group.isAssumedUnlisted);
+      byte[] digest = group.digest == null ? digests.computeDigest(group.key) : group.digest;
+      part.getDigestUpdate().addChange(digest, entry, previous == null || previous.isListed());
     } else if (entry.isListed()) {
+      if (!entry.equals(lastEntry)) {
+        lastEntry = entry;
+        lastPackedEntry = entry.packFields();
+      }
       part.setMetadata(formatListKey(keySpace), group.key, lastPackedEntry);
     } else {
       part.deleteField(formatListKey(keySpace).getBytes(UTF_8), group.key);
@@ -166,9 +189,13 @@ final class KeyList {
   /** Returns the distinct entries, and reports each page of the scan as a step of a claim. */
   Set<ListEntry> scanEntries(Jedis client, Consumer<String> stepListener) {
     Set<ListEntry> entries = new HashSet<>();
+    String step = "scanning the list of keys with the prefix " + keySpace.prefix();
+    if (digests != null) {
+      digests.mergeAllUpdates(() -> stepListener.accept(step));
+    }
     byte[] cursor = ScanParams.SCAN_POINTER_START_BINARY;
     do {
-      stepListener.accept("scanning the list of keys with the prefix " + keySpace.prefix());
+      stepListener.accept(step);
       ScanResult<Map.Entry<byte[], byte[]>> page =
           client.hscan(
               (digests == null ? formatListKey(keySpace) : formatDigestsKey(keySpace))
@@ -178,9 +205,7 @@ final class KeyList {
       cursor = page.getCursorAsBytes();
       for (Map.Entry<byte[], byte[]> field : page.getResult()) {
         entries.addAll(
-            digests == null
-                ? Set.of(unpackEntry(field.getValue()))
-                : digests.listEntries(client, field));
+            digests == null ? Set.of(unpackEntry(field.getValue())) : digests.listEntries(field));
       }
     } while (!Arrays.equals(cursor, ScanParams.SCAN_POINTER_START_BINARY));
     return entries;

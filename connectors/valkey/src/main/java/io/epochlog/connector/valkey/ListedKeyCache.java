@@ -22,11 +22,14 @@ final class ListedKeyCache {
     maxCapacity = limitBytes / Long.BYTES;
   }
 
-  void recordReplacementCount(long count) {
-    if (count != replacementCount) {
-      replacementCount = count;
-      clearKeys();
+  /** Returns whether this has emptied the cache. */
+  boolean recordReplacementCount(long count) {
+    if (count == replacementCount) {
+      return false;
     }
+    replacementCount = count;
+    clearKeys();
+    return true;
   }
 
   void clearKeys() {

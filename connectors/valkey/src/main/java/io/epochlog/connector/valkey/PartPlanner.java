@@ -76,6 +76,7 @@ final class PartPlanner {
     groups.removeIf(group -> group.isStaged);
     if (layout.isGrouped()) {
       requestValues(batch, groups, shared);
+      shared.keyList().addReads(batch, groups);
     } else {
       requestFieldNames(batch, groups, shared);
     }
@@ -86,11 +87,8 @@ final class PartPlanner {
     return batch;
   }
 
-  /**
-   * Plans the writes of the changes, once the replies of {@link #addReads} are handled. See {@link
-   * DeletionGuard#findMissingGroups}.
-   */
-  void planChanges(SharedState shared, boolean assumesNewKeys) throws SinkException {
+  /** Plans the writes of the changes, once the replies of {@link #addReads} are handled. */
+  void planChanges(SharedState shared) throws SinkException {
     List<Change> selected = changes;
     List<Group> selectedGroups = changeGroups;
     if (filter != null && !changes.isEmpty()) {
@@ -106,7 +104,7 @@ final class PartPlanner {
     }
     SumRules sumRules = new SumRules(layout, shared);
     DeletionGuard guard = new DeletionGuard(client, options, sumRules, part);
-    if (!guard.findMissingGroups(changedGroups, assumesNewKeys).isEmpty()) {
+    if (!guard.findMissingGroups(changedGroups).isEmpty()) {
       stoppingGuard = guard;
       throw new SinkException(SinkException.Kind.REJECTED, "hashes are missing", null);
     }

@@ -53,6 +53,11 @@ final class ReadBatch {
     requestFields(key, fields, CommitPart::requireValues, consumer);
   }
 
+  /** Reads fields that may change without an effect on the commit. */
+  void readUncompared(byte[] key, List<byte[]> fields, Consumer<List<?>> consumer) {
+    requestFields(key, fields, (_, _) -> {}, consumer);
+  }
+
   /** Reads each group's field of a hash that has one for each key. */
   void readMetadata(
       String hashKey, List<Group> groups, BiConsumer<Group, byte @Nullable []> consumer) {

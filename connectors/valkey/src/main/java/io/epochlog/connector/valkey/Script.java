@@ -17,19 +17,15 @@ import redis.clients.jedis.exceptions.JedisNoScriptException;
 enum Script {
   CLAIM("common.lua", "claim.lua"),
   CLEAR("clear.lua"),
+  MERGE_UPDATES("merge-updates.lua"),
   TIMELINE("timeline.lua"),
   LOCK("common.lua", "lock.lua"),
   UNLOCK("common.lua", "unlock.lua"),
-  CHECK_PART("common.lua", "digests.lua", "part.lua", "check-part.lua"),
-  COMMIT("common.lua", "digests.lua", "part.lua", "progress.lua", "commit.lua"),
+  CHECK_PART("common.lua", "part.lua", "check-part.lua"),
+  COMMIT("common.lua", "part.lua", "progress.lua", "commit.lua"),
   END_TRANSACTION(
-      "undeclared-keys.lua",
-      "common.lua",
-      "digests.lua",
-      "part.lua",
-      "progress.lua",
-      "end-transaction.lua"),
-  CONTINUE_COMMIT("common.lua", "digests.lua", "part.lua", "continue-commit.lua");
+      "undeclared-keys.lua", "common.lua", "part.lua", "progress.lua", "end-transaction.lua"),
+  CONTINUE_COMMIT("common.lua", "part.lua", "continue-commit.lua");
 
   private final String source;
   private final String digest;

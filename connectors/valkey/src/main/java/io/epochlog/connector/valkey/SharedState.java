@@ -1,6 +1,5 @@
 package io.epochlog.connector.valkey;
 
-import io.epochlog.client.connector.SinkClaim;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,31 +14,22 @@ import redis.clients.jedis.Jedis;
  * @param version the result of {@code read_state_version} before this state was read
  * @param comparesReads whether a writer may take no {@link KeyLock}, as in release 0.5.0. The
  *     commit script then also compares the metadata that the worker has read.
- * @param hasOtherWriters whether another sink is recorded that is not fenced
  * @param otherCounts where sinks with other queries count the rows and values of this sink's sums
  * @param countsKeys the names of all hashes of internal counts
  */
 record SharedState(
     String version,
     boolean comparesReads,
-    boolean hasOtherWriters,
     KeyList keyList,
     List<CountLayouts.Location> otherCounts,
     Set<String> countsKeys) {
   static SharedState readState(
-      Jedis client,
-      ValkeyOptions options,
-      SinkClaim claim,
-      RowLayout layout,
-      ListedKeyCache cache,
-      String version)
+      Jedis client, ValkeyOptions options, RowLayout layout, ListedKeyCache cache, String version)
       throws IOException {
     boolean comparesReads = !options.hasLockingWorkers();
-    boolean hasOtherWriters = false;
     for (RecordedWriter writer : RecordedWriter.readWriters(client, options.keySpace())) {
       if (!client.hexists(writer.getProgressKey(), KeySpaceOwnership.FENCED_FIELD)) {
         comparesReads |= !client.hexists(CommitKeys.LOCKING_WRITERS_KEY, writer.getProgressKey());
-        hasOtherWriters |= !writer.record().getSinkId().equals(claim.sinkId().toString());
       }
     }
     List<CountLayouts.Location> otherCounts = new ArrayList<>();
@@ -61,7 +51,6 @@ record SharedState(
     return new SharedState(
         version,
         comparesReads,
-        hasOtherWriters,
         KeyList.openForCommits(client, options, cache),
         otherCounts,
         countsKeys);

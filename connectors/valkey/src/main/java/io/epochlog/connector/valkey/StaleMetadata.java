@@ -55,6 +55,7 @@ record StaleMetadata(KeySpace keySpace, List<String> hashKeys, boolean isShared)
         CountLayouts.formatRegistryKey(keySpace),
         KeyList.formatListKey(keySpace),
         KeyList.formatDigestsKey(keySpace),
+        KeyList.formatUpdatesKey(keySpace),
         KeyList.formatReleasedKey(keySpace),
         KeyList.formatReplayedKey(keySpace));
   }

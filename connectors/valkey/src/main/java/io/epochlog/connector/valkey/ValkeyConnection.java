@@ -41,9 +41,9 @@ import redis.clients.jedis.exceptions.JedisDataException;
 final class ValkeyConnection implements SinkConnection {
   /**
    * A script takes no further vnode once it has this many changes or vnodes. It then keeps readers
-   * waiting for about 3 ms.
+   * waiting for about 2 ms.
    */
-  private static final int MAX_SCRIPT_ITEM_COUNT = 1024;
+  private static final int MAX_SCRIPT_ITEM_COUNT = 640;
 
   /**
    * The limit doubles with each script and falls after a conflict, so that an unreliable connection
@@ -302,6 +302,7 @@ final class ValkeyConnection implements SinkConnection {
               start += tryCommitVnodes(script, updates.subList(start, updates.size()), null);
             }
             script.releaseDeletedKeys();
+            script.mergeKeyList();
           } catch (SinkException | JedisDataException e) {
             try (Closeable _ = script::abortCommit) {
               throw e;

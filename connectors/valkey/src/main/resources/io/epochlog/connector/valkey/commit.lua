@@ -14,7 +14,6 @@ for number = 1, part_count do
   if mode == 'COMMIT_FIRST_PART' and (#part.reads == 0 or has_group_assignment(part)) then break end
 end
 if mode == 'CHECK_READS' then return COMMITTED end
-if part_count == 1 and not load_key_list(parts[1]) then return CONFLICT end
 
 for _, part in ipairs(parts) do check_permissions(part) end
 if #parts < part_count then check_permissions(unpack_part(ARGV[8])) end

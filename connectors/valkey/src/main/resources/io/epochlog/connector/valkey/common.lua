@@ -1,13 +1,13 @@
 -- The keys and functions of the scripts of a commit. CommitKeys.java documents KEYS.
 local call, try_call, has_permission, unpack = redis.call, redis.pcall, redis.acl_check_cmd, unpack
 local format, sub = string.format, string.sub
-local locks_key, progress_key, digests_key = KEYS[1], KEYS[2], KEYS[3]
+local locks_key, progress_key = KEYS[1], KEYS[2]
 local TRANSACTION_FIELD = 'open_transaction'
 
 -- Returns a text that changes when SharedState.java must be read again.
 local function read_state_version()
   return format('%d %d %d %d', call('HLEN', KEYS[4]), call('HLEN', KEYS[5]), call('HLEN', KEYS[6]),
-    call('HEXISTS', digests_key, 'bucket_count'))
+    call('HEXISTS', KEYS[3], 'bucket_count'))
 end
 
 -- Returns the number of error replies of the whole server, or '' if it is unknown.

@@ -11,7 +11,6 @@ local function prepare_part()
   end
   require_permission('HDEL', progress_key, '')
   local part = unpack_part(ARGV[8])
-  if not load_key_list(part) then return CONFLICT end
   check_permissions(part)
   return part
 end

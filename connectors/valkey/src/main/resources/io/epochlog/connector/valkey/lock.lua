@@ -13,7 +13,7 @@ if is_renewal and not locks[token] then return false end
 
 local ticket = is_renewal and locks[token].ticket or math.huge
 local result, last_ticket = {read_state_version(), call('HLEN', KEYS[7]),
-  tonumber(call('HGET', digests_key, 'replacement_count') or 0), read_error_count()}, 0
+  tonumber(call('HGET', KEYS[8], 'replacement_count') or 0), read_error_count()}, 0
 locks[token] = nil
 for other_token, lock in pairs(locks) do
   -- A new request may share no key with a slow one. The clock may have jumped in either direction.

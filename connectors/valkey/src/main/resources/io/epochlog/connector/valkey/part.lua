@@ -5,9 +5,10 @@ local function unpack_part(packed)
   if not packed then
     error(redis.error_reply('FENCED a staged part of a commit was deleted'))
   end
-  local reads, deletes, assignments, map_key, entries = cmsgpack.unpack(packed)
-  return {reads = reads, deletes = deletes, assignments = assignments, map_key = map_key,
-    entries = entries}
+  local part = {}
+  part.reads, part.deletes, part.assignments, part.updates_key, part.digest_update,
+    part.has_replacement = cmsgpack.unpack(packed)
+  return part
 end
 
 local function require_permission(command, key, ...)
@@ -68,9 +69,9 @@ local function check_permissions(part)
     end
     index = index + assignments[index] + 1
   end
-  if #part.entries > 0 then
-    require_permission('HSET', part.map_key, '', '')
-    require_permission('HINCRBY', part.map_key, '', '')
+  if part.digest_update ~= '' then
+    require_permission('HSET', part.updates_key, '', '')
+    require_permission('HINCRBY', part.updates_key, '', '')
   end
 end
 
@@ -95,8 +96,9 @@ local function apply_part(part)
     end
     index = last + 1
   end
-  if #part.entries > 0 then
-    write_entries(part.map_key, part.map or load_updated_buckets(part.map_key, part.entries),
-      part.entries)
+  if part.digest_update ~= '' then
+    local number = call('HINCRBY', part.updates_key, 'last_index', 1)
+    call('HSET', part.updates_key, format('%d', number), part.digest_update)
+    if part.has_replacement then call('HINCRBY', part.updates_key, 'replacement_count', 1) end
   end
 end

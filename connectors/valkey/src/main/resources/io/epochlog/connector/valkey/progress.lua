@@ -1,7 +1,7 @@
 -- The fence and the progress of a commit.
 -- ARGV: the mode (CommitScript.Mode), token, script count, state version, number of staged parts,
 -- increment of the sequence sum, the packed progress entries, and the last part.
--- A commit returns CONFLICT if a value is not what the worker has read or assumed, and REVOKED if
+-- A commit returns CONFLICT if a value is not what the worker has read, and REVOKED if
 -- it has lost its lock. Nothing is written then.
 local COMMITTED, CONFLICT, REVOKED = 1, 0, -1
 local token, expected_script_count = ARGV[2], ARGV[3]
@@ -28,13 +28,6 @@ local function check_ownership(own_transaction_token)
   end
   if call('HEXISTS', locks_key, token) == 0 then return REVOKED end
   if read_state_version() ~= ARGV[4] then return CONFLICT end
-end
-
--- Returns false if a key that the worker has assumed to be new is listed.
-local function load_key_list(part)
-  if #part.entries == 0 then return true end
-  part.map = load_updated_buckets(digests_key, part.entries)
-  return part.map ~= nil
 end
 
 local function store_progress()
