@@ -119,6 +119,9 @@ public final class QueryPlans {
 
   /** Names the part of {@code plan} that needs feature level 0.6, if it has one. */
   public static Optional<String> findLevel06Feature(QueryPlan plan) {
+    if (plan.getSkipsFailedRows()) {
+      return Optional.of("failed_rows: skip");
+    }
     if (plan.getColumnsList().stream().anyMatch(column -> column.getStateIndexesCount() > 0)) {
       return Optional.of("an average, a variance or an aggregate with ORDER BY");
     }
@@ -159,7 +162,7 @@ public final class QueryPlans {
 
   /**
    * Returns whether two sinks of {@code job} have no query, or queries that differ only in their
-   * spelling, their retraction policy and the version of their time zones.
+   * spelling, their policies and the version of their time zones.
    */
   public static boolean haveSameQuery(JobSpec job, ConnectorSpec first, ConnectorSpec second) {
     if (!first.hasQuery() || !second.hasQuery()) {
@@ -217,6 +220,7 @@ public final class QueryPlans {
         plan.toBuilder()
             .clearText()
             .clearTimeZones()
+            .clearSkipsFailedRows()
             .clearColumns()
             .addAllColumns(columns)
             .setFirstAddedColumn(Integer.signum(plan.getFirstAddedColumn()))

@@ -68,6 +68,16 @@ public interface SinkConnection extends FailoverDetection, ChangeWriting, AutoCl
   void writeRows(RowBatch rows) throws SinkException;
 
   /**
+   * Adds a dead letter to the open transaction, like {@link #writeRows}, for a row for which the
+   * sink's query has failed. A sink without dead letters stops.
+   *
+   * @param input rows with the columns of the log that the query reads
+   */
+  default void rejectRow(RowBatch input, int row, String reason) throws SinkException {
+    throw SinkException.createQueryRejection(input, row, reason, "");
+  }
+
+  /**
    * Commits the written rows durably, together with {@code updates}. After a failure, each vnode
    * has both its rows and its update, or neither. Some vnodes may have committed without the
    * others, unless the sink's {@link CombiningRule} merges changes across vnodes.

@@ -22,10 +22,14 @@ final class OutputColumn {
     value = column.hasValue() ? compiler.compileValue(column.getValue()) : null;
     filter = column.hasFilter() ? compiler.compileCondition(column.getFilter()) : null;
     state = compiler.state();
-    location = "column " + column.getName();
+    location =
+        "column "
+            + (column.getHidden()
+                ? column.getName().replaceFirst("^_[a-z]+_", "")
+                : column.getName());
   }
 
-  /** Names this column in an error. */
+  /** Names this column in an error, or the selected column whose state it holds. */
   String getLocation() {
     return location;
   }

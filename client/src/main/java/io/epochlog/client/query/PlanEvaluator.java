@@ -3,6 +3,7 @@ package io.epochlog.client.query;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.primitives.Ints;
+import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -36,6 +37,7 @@ final class PlanEvaluator implements QueryEvaluator {
   private final RetractionCheck retractions;
   private final SelectedRows selected;
   private final EvaluationState state;
+  private final DeadLetterListener skipListener;
 
   /** The rows of the part that have passed the filter. */
   private final byte[] passedRows;
@@ -44,7 +46,13 @@ final class PlanEvaluator implements QueryEvaluator {
 
   /** {@code versionIndex} is the output index of the sink's version column, or -1. */
   PlanEvaluator(
-      QueryPlan plan, Schema logSchema, Schema inputSchema, Schema outputSchema, int versionIndex) {
+      QueryPlan plan,
+      Schema logSchema,
+      Schema inputSchema,
+      Schema outputSchema,
+      int versionIndex,
+      DeadLetterListener skipListener) {
+    this.skipListener = skipListener;
     this.plan = plan;
     output = new RowBatch(outputSchema);
     int maxRowCount = computeMaxRowCount(plan, output);
@@ -125,14 +133,23 @@ final class PlanEvaluator implements QueryEvaluator {
         consumer.acceptOutput(output, startRow, row);
       }
       if (row < toRow) {
-        String message =
-            "query: the row at sequence %d of vnode %d has no result: %s"
-                .formatted(rows.getSequence(row), rows.getVnode(row), errors[row - fromRow]);
-        consumer.rejectRow(
-            rows, row, new SinkException(SinkException.Kind.REJECTED, message, null));
+        handleFailedRow(rows, row, String.valueOf(errors[row - fromRow]), consumer);
       }
       startRow = row + 1;
     }
+  }
+
+  private void handleFailedRow(RowBatch rows, int row, String error, OutputConsumer consumer)
+      throws SinkException {
+    String reason = "query: " + error;
+    if (!plan.getSkipsFailedRows()) {
+      consumer.rejectRow(rows, row, reason);
+      return;
+    }
+    skipListener.recordLetters(1, reason);
+    output.clear();
+    output.setEpoch(rows.getEpoch());
+    consumer.acceptOutput(output, row, row + 1);
   }
 
   private void evaluatePart(RowBatch rows) throws SinkException {

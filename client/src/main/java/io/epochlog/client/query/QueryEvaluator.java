@@ -15,10 +15,10 @@ public interface QueryEvaluator {
 
     /**
      * Takes the input row at {@code row}, for which an expression has failed, in the place of its
-     * output. Unless this throws {@code error}, the evaluation continues with the next row.
+     * output. Unless this throws, the evaluation continues with the next row.
      */
-    default void rejectRow(RowBatch input, int row, SinkException error) throws SinkException {
-      throw error;
+    default void rejectRow(RowBatch input, int row, String reason) throws SinkException {
+      throw SinkException.createQueryRejection(input, row, reason, "");
     }
   }
 

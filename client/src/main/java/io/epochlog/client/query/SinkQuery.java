@@ -1,5 +1,6 @@
 package io.epochlog.client.query;
 
+import io.epochlog.client.connector.DeadLetterListener;
 import io.epochlog.core.schema.ColumnSelection;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.KeyVersions;
@@ -11,12 +12,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** What one sink reads of a log, and what it gets. Without a query that is every row. Immutable. */
+/**
+ * What one sink reads of a log, and what it gets. Without a query that is every row. Thread-safe.
+ */
 public final class SinkQuery {
   private final Schema logSchema;
   private final ConnectorSpec sink;
   private final ColumnSelection inputColumns;
   private final Schema outputSchema;
+  private volatile DeadLetterListener skipListener = (count, reason) -> {};
 
   /** Binds the stored query of {@code sink}, if it has one, to the log's present schema. */
   public SinkQuery(Schema logSchema, ConnectorSpec sink) {
@@ -52,6 +56,14 @@ public final class SinkQuery {
             .containsAll(listColumnNames(List.of(sink.getQuery().getFilter()), logSchema));
   }
 
+  /**
+   * Sets who is told of each evaluation that {@code failed_rows: skip} has skipped, on the thread
+   * of any evaluator.
+   */
+  public void setSkipListener(DeadLetterListener listener) {
+    skipListener = listener;
+  }
+
   /** Creates an evaluator with scratch memory of its own. */
   public QueryEvaluator createEvaluator() {
     if (!sink.hasQuery()) {
@@ -62,7 +74,8 @@ public final class SinkQuery {
         logSchema,
         inputColumns.getSchema(),
         outputSchema,
-        KeyVersions.findVersionColumn(sink).map(outputSchema::findColumnIndex).orElse(-1));
+        KeyVersions.findVersionColumn(sink).map(outputSchema::findColumnIndex).orElse(-1),
+        (count, reason) -> skipListener.recordLetters(count, reason));
   }
 
   private static ColumnSelection selectReadColumns(QueryPlan plan, Schema logSchema) {

@@ -28,6 +28,7 @@ import java.util.Set;
 record QueryEntry(YamlValue entry) {
   private static final String RETRACTIONS_KEY = "retractions";
   private static final String FILTERED_ROWS_KEY = "filtered_rows";
+  private static final String FAILED_ROWS_KEY = "failed_rows";
   private static final String WINDOWS_KEY = "windows";
 
   /** What becomes of a row that fails WHERE. */
@@ -36,10 +37,16 @@ record QueryEntry(YamlValue entry) {
     DELETE
   }
 
+  /** What becomes of a row for which an expression fails. */
+  private enum FailedRows {
+    REJECT,
+    SKIP
+  }
+
   /** Returns the keys that are no options of the connector. */
   List<String> listKeys() {
     return entry.findField(QUERY_KEY).isPresent()
-        ? List.of(QUERY_KEY, RETRACTIONS_KEY, FILTERED_ROWS_KEY, WINDOWS_KEY)
+        ? List.of(QUERY_KEY, RETRACTIONS_KEY, FILTERED_ROWS_KEY, FAILED_ROWS_KEY, WINDOWS_KEY)
         : List.of(QUERY_KEY, WINDOWS_KEY);
   }
 
@@ -69,6 +76,8 @@ record QueryEntry(YamlValue entry) {
       throw entry.createFieldError(RETRACTIONS_KEY, "requires a query with GROUP BY");
     }
     policy.ifPresent(choice -> plan.getGroupingBuilder().setRetractionPolicy(choice));
+    findChoice(FAILED_ROWS_KEY, List.of(FailedRows.values()))
+        .ifPresent(choice -> plan.setSkipsFailedRows(choice == FailedRows.SKIP));
     checkMode(plan.build(), job);
     Optional<String> feature = QueryPlans.findLevel06Feature(plan.build());
     if (feature.isPresent() && !options.getFeatureLevel().isAtLeast(FeatureLevel.V0_6)) {

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +68,20 @@ class QueryEntryTest {
     assertRefusal(POSTGRES + "retractions: ignore, " + FILTER, "requires a query with GROUP BY");
     assertRefusal(
         POSTGRES.replace("postgres,", "digest,") + GROUPS, "not supported by sink type digest");
+  }
+
+  @Test
+  void refusesExpressionsAndStatisticsBelowTheirFeatureLevel() throws IOException {
+    connectors = connectors.withFeatureLevel(FeatureLevel.V0_5);
+
+    assertThat(parsePlan(POSTGRES + GROUPS).hasGrouping()).isTrue();
+    for (String options :
+        List.of(
+            "query: 'SELECT card, avg(amount) FROM log GROUP BY 1'",
+            "query: 'SELECT card FROM log WHERE amount % 2 = 0'",
+            "failed_rows: skip, " + FILTER)) {
+      assertRefusal(POSTGRES + options, "requires feature level 0.6");
+    }
   }
 
   private void assertRefusal(String sink, String expectedMessage) {

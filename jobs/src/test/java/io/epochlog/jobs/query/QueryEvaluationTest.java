@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests what a planned query makes of filtered rows and retractions. */
 final class QueryEvaluationTest {
@@ -113,6 +114,76 @@ final class QueryEvaluationTest {
     assertThat(evaluateRows(createOptions(planLast("")))).containsExactly("0 UPDATE_BEFORE");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          last(amount ORDER BY version) | 1 | ORDER BY cannot restore
+          stddev(version) | NaN | cannot subtract NaN
+          """)
+  void rejectsARetractionThatItsStateCannotSubtract(
+      String aggregate, double version, String expectedMessage) {
+    addRow(Operation.DELETE, version, 5L);
+    QueryPlan.Builder plan =
+        QueryPlanner.planQuery("SELECT id, " + aggregate + " FROM log GROUP BY 1", SCHEMA, true)
+            .toBuilder();
+    plan.getGroupingBuilder().setRetractionPolicy(RetractionPolicy.TRUST);
+
+    assertThatThrownBy(() -> evaluateRows(createOptions(plan.build())))
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, version, 1 / amount AS v FROM log WHERE amount <> 0",
+        "SELECT id, version FROM log WHERE amount <> 0 AND 1 / amount = 1",
+        "SELECT id, sum(1 / amount) FILTER (WHERE amount <> 0) FROM log WHERE version > 0 GROUP BY 1"
+      })
+  void evaluatesNoExpressionForAFilteredRow(String sql) throws SinkException {
+    addRow(Operation.INSERT, 0.0, 0L);
+    addRow(Operation.INSERT, 1.0, 1L);
+    addRow(Operation.INSERT, 1.0, 0L);
+
+    assertThat(evaluateRows(createOptions(QueryPlanner.planQuery(sql, SCHEMA, false))))
+        .contains("1 INSERT")
+        .doesNotContain("0 INSERT");
+  }
+
+  /** A delete without its version would win against every row of its key. */
+  @Test
+  void rejectsADeleteOnlyIfItsVersionFails() throws SinkException {
+    addRow(Operation.DELETE, 1.0, 0L);
+    addRow(Operation.INSERT, 1.0, 0L);
+    QueryPlan plan =
+        QueryPlanner.planQuery(
+                "SELECT id, version, 1 / amount AS v FROM log WHERE amount > 0", SCHEMA, true)
+            .toBuilder()
+            .setDeletesFilteredKeys(true)
+            .build();
+
+    assertThat(evaluateRows(createOptions(plan).withOption("version_column", "version")))
+        .containsExactly("0 DELETE", "1 DELETE");
+    assertThatThrownBy(() -> evaluateRows(createOptions(plan).withOption("version_column", "v")))
+        .hasMessageContainingAll("division by zero in the version column", "sequence 0");
+  }
+
+  @Test
+  void skipsFailedRowsInEachPart() throws SinkException {
+    for (long row = 0; row < 3000; row++) {
+      addRow(Operation.INSERT, 1.0, row % 1023);
+    }
+    QueryPlan.Builder plan =
+        QueryPlanner.planQuery("SELECT id, version, 1 / amount AS v FROM log", SCHEMA, true)
+            .toBuilder();
+
+    assertThat(evaluateRows(createOptions(plan.setSkipsFailedRows(true).build())))
+        .hasSize(2997)
+        .doesNotHaveDuplicates()
+        .doesNotContain("0 INSERT", "1023 INSERT", "2046 INSERT");
+  }
+
   private static QueryPlan planLast(String filter) {
     return QueryPlanner.planQuery(
         "SELECT id, version, last(amount) FROM log " + filter + " GROUP BY 1, 2", SCHEMA, true);
@@ -144,6 +215,7 @@ final class QueryEvaluationTest {
         .evaluateRows(
             rows,
             (output, _, _) -> {
+              assertThat(output.getEpoch()).isEqualTo(rows.getEpoch());
               for (int row = 0; row < output.getRowCount(); row++) {
                 results.add(output.getSequence(row) + " " + output.getOperation(row));
               }

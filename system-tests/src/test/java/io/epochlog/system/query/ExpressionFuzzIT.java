@@ -172,8 +172,8 @@ class ExpressionFuzzIT {
               }
 
               @Override
-              public void rejectRow(RowBatch input, int row, SinkException error) {
-                values.add(QueryOracle.ERROR + error.getMessage());
+              public void rejectRow(RowBatch input, int row, String reason) {
+                values.add(QueryOracle.ERROR + reason);
               }
             });
     return values;

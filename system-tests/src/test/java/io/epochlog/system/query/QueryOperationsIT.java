@@ -81,6 +81,51 @@ class QueryOperationsIT {
   }
 
   @Test
+  void stopsAtAFailedExpressionAndContinuesAsAdvised() throws Exception {
+    String means = "SELECT card, avg(100 / amount) AS mean FROM log GROUP BY 1";
+    String latest = "SELECT card, 100 / coalesce(amount, 0) AS share FROM log";
+    String upsertSink = formatSink("latest", latest, "mode: upsert, dead_letter_table: letters");
+    submitJob(formatSink("stored", means), formatSink("skipped", means), upsertSink);
+    try (EventWriter writer = new EventWriter(cluster)) {
+      writer.writeEpoch(
+          List.of(createRow(Operation.INSERT, "a", 5L), createRow(Operation.INSERT, "b", 1L)));
+      writer.writeEpoch(
+          List.of(
+              createRow(Operation.INSERT, "a", 0L),
+              createRow(Operation.INSERT, "a", 10L),
+              createRow(Operation.INSERT, "c", 0L)));
+      assertThat(waitForStop("stored", 2))
+          .contains(
+              "division by zero in column mean", "set dead_letter_table or failed_rows: skip");
+
+      cluster.runCommand(
+          "job",
+          "update",
+          writeJob(
+              formatSink("stored", means, "dead_letter_table: rejects, retractions: ignore"),
+              formatSink("skipped", means, "failed_rows: skip, retractions: ignore"),
+              upsertSink));
+      // The expression fails for the null of a delete too, which needs only its key.
+      writer.writeEpoch(List.of(createRow(Operation.DELETE, "b", null)));
+    }
+    waitForDelivery();
+    cluster.waitForJob(
+        "each sink has counted its failed rows",
+        job -> job.getSinksList().stream().allMatch(sink -> sink.getDeadLetters().getCount() >= 2));
+    EventWriter.crashNode(cluster, "worker-0");
+    waitForDelivery();
+
+    for (String table : List.of("stored", "skipped")) {
+      assertThat(queryRows("card, mean::int", table)).containsExactly("(a,15)", "(b,100)");
+    }
+    assertThat(queryRows("card, share", "latest")).containsExactly("(a,10)");
+    for (String table : List.of("rejects", "letters")) {
+      assertThat(queryRows("row_json::json ->> 'card', row_json::json ->> 'amount'", table))
+          .containsExactly("(a,0)", "(c,0)");
+    }
+  }
+
+  @Test
   void stopsAtInexactRetractionsAndContinuesAsAdvised() throws Exception {
     String sums = "SELECT card, count(*), sum(amount) FROM log GROUP BY 1";
     String peaks = "SELECT card, max(amount) FROM log GROUP BY 1";

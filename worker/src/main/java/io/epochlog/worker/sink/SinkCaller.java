@@ -49,6 +49,10 @@ final class SinkCaller {
     void produceRows(DecodeStep.RowConsumer sink) throws SinkException;
   }
 
+  private interface Write {
+    void callSink(SinkConnection connection) throws SinkException;
+  }
+
   private final SinkTask sinkTask;
   private final TaskSink sink;
   private final SinkTimeouts timeouts;
@@ -178,14 +182,7 @@ final class SinkCaller {
           try {
             AtomicLong rowCount = new AtomicLong();
             producer.produceRows(
-                rows ->
-                    evaluator.evaluateRows(
-                        rows,
-                        (output, _, _) -> {
-                          rowCount.addAndGet(output.getRowCount());
-                          batchBytes = rows.getAllocatedBytes();
-                          writeBatch(output);
-                        }));
+                rows -> evaluator.evaluateRows(rows, createConsumer(rows, rowCount)));
             return rowCount.get();
           } finally {
             executor.setUsingSharedMemory(false);
@@ -350,14 +347,31 @@ final class SinkCaller {
     decayTimeouts();
   }
 
+  /** Returns the consumer of the output of {@code rows}, which adds to {@code rowCount}. */
+  private QueryEvaluator.OutputConsumer createConsumer(RowBatch rows, AtomicLong rowCount) {
+    batchBytes = rows.getAllocatedBytes();
+    return new QueryEvaluator.OutputConsumer() {
+      @Override
+      public void acceptOutput(RowBatch output, int fromRow, int toRow) throws SinkException {
+        rowCount.addAndGet(output.getRowCount());
+        callStartNanos = sinkTask.getLoop().getNanoTime();
+        if (!output.isEmpty()) {
+          runWrite(opened -> opened.writeRows(output));
+        }
+      }
+
+      @Override
+      public void rejectRow(RowBatch input, int row, String reason) throws SinkException {
+        callStartNanos = sinkTask.getLoop().getNanoTime();
+        runWrite(opened -> opened.rejectRow(input, row, reason));
+      }
+    };
+  }
+
   /** Called on the executor. */
-  private void writeBatch(RowBatch rows) throws SinkException {
-    callStartNanos = sinkTask.getLoop().getNanoTime();
-    if (rows.isEmpty()) {
-      return;
-    }
+  private void runWrite(Write write) throws SinkException {
     executor.setUsingSharedMemory(false);
-    Objects.requireNonNull(connection).writeRows(rows);
+    write.callSink(Objects.requireNonNull(connection));
     sinkNanos.addAndGet(getCallNanos());
     executor.setUsingSharedMemory(true);
   }

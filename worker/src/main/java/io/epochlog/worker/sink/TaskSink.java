@@ -83,6 +83,7 @@ final class TaskSink {
         new SinkTimeouts(sinkTask.getOptions(), sinkTask.assignment().getSink().getShardCount());
     usage = new ConnectionUsage(sinkTask.getLoop().getNanoTime());
     deadLetters = new DeadLetterCounter(sinkTask.getLoop()::getNanoTime);
+    sinkTask.query().setSkipListener(deadLetters);
     expiry = new TaskExpiry(sinkTask.getLoop()::getNanoTime);
     recordedStore = sinkTask.assignment().getStore();
   }

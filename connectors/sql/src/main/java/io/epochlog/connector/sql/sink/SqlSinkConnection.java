@@ -281,6 +281,21 @@ public final class SqlSinkConnection implements SinkConnection {
     }
   }
 
+  @Override
+  public void rejectRow(RowBatch input, int row, String reason) throws SinkException {
+    try {
+      if (deadLetters == null) {
+        throw SinkException.createQueryRejection(input, row, reason, "dead_letter_table or ");
+      }
+      if (!isInTransaction()) {
+        beginTransaction(List.of());
+      }
+      requireNonNull(target).writeDeadLetter(input, row, reason);
+    } catch (SQLException | SinkException e) {
+      throw closeAfterError(e);
+    }
+  }
+
   /**
    * The changes of one key in two vnodes do not show which has a column's later value. A value that
    * is stored as null would displace the last one that is not.

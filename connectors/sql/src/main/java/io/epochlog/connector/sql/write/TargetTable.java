@@ -18,6 +18,7 @@ import io.epochlog.connector.sql.dialect.RolledBackRows;
 import io.epochlog.connector.sql.dialect.RowWriter;
 import io.epochlog.connector.sql.dialect.SqlSession;
 import io.epochlog.connector.sql.dialect.StatementLimit;
+import io.epochlog.core.row.RowBatch;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -135,6 +136,18 @@ public final class TargetTable {
       }
       start += write.rowIndexes().length;
     }
+  }
+
+  /** Stores a row of the log, for which the sink's query has failed, as a dead letter. */
+  public void writeDeadLetter(RowBatch input, int row, String reason)
+      throws SQLException, SinkException {
+    RowBatch copy = new RowBatch(input.getSchema());
+    copy.appendRows(input, row, row + 1);
+    copy.setEpoch(input.getEpoch());
+    RowBuffer letter = new RowBuffer(input.getSchema());
+    letter.appendRows(copy);
+    requireNonNull(deadLetters).insertRow(letter, 0, reason, /* detail= */ "");
+    retainChanges();
   }
 
   /** Writes combined changes, and returns false as soon as the table refuses one. */
