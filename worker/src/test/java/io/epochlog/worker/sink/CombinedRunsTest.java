@@ -174,10 +174,14 @@ class CombinedRunsTest extends SinkTaskFixture {
   void deliversKeysThatExceedTheMemoryIfNoNodeTakesRuns() {
     server.runs.isDiskFull = true;
     options = createOptions(12_000, 1 << 30);
+    server.firstTailEpoch = 61;
     startOutage();
     sink.refusing = false;
 
     assertDeliveredWithin(60);
+
+    assertThat(sink.writtenChangeCount + sink.committedRowCount)
+        .isLessThan(3L * getVnodeCount() * KEY_COUNT);
   }
 
   @Test

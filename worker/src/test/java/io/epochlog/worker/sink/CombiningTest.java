@@ -167,7 +167,7 @@ class CombiningTest extends SinkTaskFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})
-  void deliversKeysThatExceedTheMemoryWithoutRuns(int outageSeconds) {
+  void combinesFewerVnodesIfTheKeysExceedTheMemory(int outageSeconds) {
     options = createOptions(12_000, 1 << 30);
     log.commitEpochs(100, 10);
     server.firstTailEpoch = 101;
@@ -178,10 +178,8 @@ class CombiningTest extends SinkTaskFixture {
 
     assertDeliveredWithin(120);
 
-    assertThat(sink.writtenChangeCount + sink.committedRowCount)
-        .as("writes for 16,000 rows")
-        .isLessThan(14_400);
-    assertThat(server.readBytes).isLessThan(log.getTotalBytes() * 11 / 10);
+    assertThat(sink.commitCount).isGreaterThan(2);
+    assertThat(sink.writtenChangeCount + sink.committedRowCount).isLessThan(3L * 16 * KEY_COUNT);
   }
 
   @ParameterizedTest

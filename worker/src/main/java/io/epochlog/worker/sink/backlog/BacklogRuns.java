@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 final class BacklogRuns {
   private static final Logger LOG = LoggerFactory.getLogger(BacklogRuns.class);
-  private static final int MAX_FETCH_ATTEMPT_COUNT = 3;
+  private static final int MAX_FETCH_ATTEMPT_COUNT = 10;
 
   /** A transaction waits for the run that is being written, which this keeps well below 1 s. */
   private static final long MAX_RUN_CHANGE_COUNT = 1 << 19;
@@ -72,6 +72,7 @@ final class BacklogRuns {
   private long nextWriteNanos;
   private @Nullable RunUpload upload;
   private boolean isBusy;
+  private boolean hasFailed;
   private boolean closed;
 
   /** {@code identity} has the sink task and the digest. */
@@ -111,6 +112,11 @@ final class BacklogRuns {
   /** Returns false below feature level 0.6, and for a while after a failure. */
   boolean canWrite() {
     return isSupported && pool.areRunsEnabled() && loop.getNanoTime() - nextWriteNanos >= 0;
+  }
+
+  /** Returns whether it can write, and has written a run since its last failure. */
+  boolean isReliable() {
+    return canWrite() && !hasFailed;
   }
 
   /** Returns the head of the log at the time when runs were adopted, or 0. */
@@ -264,6 +270,7 @@ final class BacklogRuns {
       backlog.getBacklog(input.vnode()).recordRun(input, sections.get(index), roundEvictsTables);
     }
     failureBackoff.resetDelay();
+    hasFailed = false;
     keeper.addRuns(sections);
     if (round.isEmpty()) {
       keeper.publishSections();
@@ -311,6 +318,7 @@ final class BacklogRuns {
   }
 
   private void suspendWrites(Backoff backoff) {
+    hasFailed = true;
     Duration delay = backoff.drawDelay();
     if (loop.getNanoTime() + delay.toNanos() - nextWriteNanos > 0) {
       nextWriteNanos = loop.getNanoTime() + delay.toNanos();

@@ -269,7 +269,7 @@ public final class CombinedBacklog {
     return backlogs.get(vnode - vnodes.start());
   }
 
-  private List<VnodeBacklog> listBacklogs(VnodeRange range) {
+  List<VnodeBacklog> listBacklogs(VnodeRange range) {
     return backlogs.subList(range.start() - vnodes.start(), range.end() - vnodes.start());
   }
 

@@ -21,10 +21,12 @@ import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.TableDefinition;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,7 @@ public final class Combiner {
   private final CombinedBacklog backlog;
   private final BacklogRuns runs;
   private final RunPolicy runPolicy;
+  private final VnodePasses passes;
   private final LongConsumer onChange;
   private final RepeatEstimator repeats = new RepeatEstimator();
   private @Nullable EpochStream stream;
@@ -114,6 +117,7 @@ public final class Combiner {
     evaluator = query.createEvaluator();
     backlog = pool.addCombiner(this, kind, start);
     runs = new BacklogRuns(pool, log, runIdentity, definition, backlog, () -> onChange.accept(0));
+    passes = new VnodePasses(backlog.getVnodes());
     runPolicy = new RunPolicy(context.options(), backlog);
     bytesPerRow = new RowBatch(query.getOutputSchema()).getFixedMemoryBytesPerRow();
   }
@@ -177,6 +181,7 @@ public final class Combiner {
     long limitBytes = pool.computeLimitBytes(this);
     if (isAtBoundary()) {
       discardLostRuns(/* includesSealed= */ !connected);
+      updatePass(runPolicy.computeStartLimitBytes(limitBytes, hasSections));
     }
     long nowNanos = context.loop().getNanoTime();
     BacklogSummary summary = BacklogSummary.summarizeBacklogs(backlog.listBacklogs(), nowNanos);
@@ -237,7 +242,7 @@ public final class Combiner {
     if (stream == null) {
       long lastEpoch = failedEpochs == null ? Long.MAX_VALUE : failedEpochs.first() - 1;
       StreamRange range =
-          backlog.describeRows(backlog.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
+          backlog.describeRows(passes.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
       stream = new EpochStream(log, inputColumns, range, () -> onChange.accept(0));
     }
     if (runningStep != null || (full && stream.isAtBoundary())) {
@@ -310,10 +315,9 @@ public final class Combiner {
    * {@link #resumeReading}. Needs a boundary.
    */
   public Optional<StreamRange> takeGap() {
-    VnodeRange vnodes = backlog.getVnodes();
+    VnodeRange vnodes = passes.getVnodes();
     if (failedEpochs != null
-        && backlog.summarizeValues(vnode -> vnode.getCommitted().epoch()).getMin()
-            >= failedEpochs.last()) {
+        && summarizePass(vnode -> vnode.getCommitted().epoch()).getMin() >= failedEpochs.last()) {
       failedEpochs = null;
       closeStream();
     }
@@ -425,7 +429,7 @@ public final class Combiner {
 
   private void recordScan(EpochStream current) {
     TruncationPoints points = current.getPosition();
-    for (VnodeBacklog vnode : backlog.listBacklogs()) {
+    for (VnodeBacklog vnode : backlog.listBacklogs(passes.getVnodes())) {
       vnode.recordScan(VnodePosition.fromMessage(points, vnode.getVnode()));
     }
   }
@@ -462,6 +466,38 @@ public final class Combiner {
     return true;
   }
 
+  /** Passes are only the substitute for runs. */
+  private void updatePass(double limitBytes) {
+    if (failedEpochs != null) {
+      return;
+    }
+    if (passes.isNarrowed() && runs.isReliable()) {
+      passes.endPasses();
+      closeStream();
+    }
+    long lastReadableEpoch = log.findLastReadableEpoch().orElse(0);
+    while (!runs.canWrite()
+        && (!connected || isCatchingUp())
+        && passes.canNarrow()
+        && hasRepeatingKeys()
+        && summarizePass(VnodeBacklog::getAllocatedBytes).getSum() >= limitBytes) {
+      closeStream();
+      backlog
+          .listBacklogs(passes.narrowPass(lastReadableEpoch))
+          .forEach(VnodeBacklog::discardOpenTable);
+    }
+    // The loop ends at the first pass that has rows to read.
+    while (connected
+        && passes.isNarrowed()
+        && backlog.findMinScannedEpoch() < lastReadableEpoch
+        && passes.advancePass(
+            getScannedEpoch(),
+            summarizePass(VnodeBacklog::getAllocatedBytes).getSum() / limitBytes,
+            lastReadableEpoch)) {
+      closeStream();
+    }
+  }
+
   /** A sink task that keeps up writes none. */
   private boolean mayWriteRuns() {
     return runs.canWrite()
@@ -485,14 +521,17 @@ public final class Combiner {
    * again, if there are any.
    */
   private Optional<Predicate<VnodeBacklog>> findVnodesAhead() {
-    if (!isCatchingUp()) {
+    if (!isCatchingUp() && !passes.isNarrowed()) {
       return Optional.empty();
     }
     long streamEpoch = getScannedEpoch();
     long middleEpoch = (streamEpoch + log.findLastReadableEpoch().orElse(streamEpoch)) / 2;
     Predicate<VnodeBacklog> isAhead =
         vnode ->
-            vnode.getScanned().epoch() > middleEpoch + 1 && vnode.hasChanges() && !vnode.hasGap();
+            (vnode.getScanned().epoch() > middleEpoch + 1
+                    || !passes.getVnodes().contains(vnode.getVnode()))
+                && vnode.hasChanges()
+                && !vnode.hasGap();
     return Optional.of(isAhead).filter(_ -> backlog.listBacklogs().stream().anyMatch(isAhead));
   }
 
@@ -503,7 +542,13 @@ public final class Combiner {
   }
 
   private long getScannedEpoch() {
-    return backlog.findMinScannedEpoch();
+    return passes.isNarrowed()
+        ? summarizePass(vnode -> vnode.getScanned().epoch()).getMin()
+        : backlog.findMinScannedEpoch();
+  }
+
+  private LongSummaryStatistics summarizePass(ToLongFunction<VnodeBacklog> getter) {
+    return backlog.listBacklogs(passes.getVnodes()).stream().mapToLong(getter).summaryStatistics();
   }
 
   private void closeStream() {
