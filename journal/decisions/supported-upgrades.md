@@ -19,7 +19,7 @@ Below level 0.5 the leader gives no assignment and serves the same requests as d
 
 - The branches in the state machine, because stored Raft logs must replay. `StoredRaftLogTest` now also replays 0.5.0's logs, with all 34 command kinds.
 - The guards against old clients, such as `FileScanCheck`. They were meant to be replaced by a refusal by name, but **clients of 0.3.0, 0.4.0 and 0.5.0 send the same hello**, and 0.5.0's must keep working. They are unsupported, and no more exposed than before.
-- `OwnershipContext.isRecording` in the sinks, whose tests use it to write the targets that older releases have left.
+- Claims without an `OwnershipContext` record nothing. Tests use them to write the targets that older releases have left.
 - A check in the worker for a leader of 0.3.0, the only one that does not compare a node's range of levels.
 
 ## Tests that went

@@ -74,7 +74,9 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
   private long version;
   private boolean isRecording = true;
 
-  /** Puts the cluster below feature level 0.4 if {@code isRecording} is false. */
+  /**
+   * If {@code isRecording} is false, sinks leave a target without records, as release 0.3.0 did.
+   */
   public void setRecording(boolean isRecording) {
     this.isRecording = isRecording;
   }
@@ -309,7 +311,6 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
               adoption.build(),
               RULES,
               FakeCatalog.this,
-              isRecording,
               isReplaying);
       return new SinkClaim(
           LogId.parse(record.getLogId()),
@@ -320,7 +321,7 @@ public final class FakeCatalog implements OwnershipContext.Catalog {
           List.copyOf(replacedSinks),
           0,
           false,
-          Optional.of(context));
+          Optional.of(context).filter(_ -> isRecording));
     }
 
     private SinkId getSinkId() {

@@ -264,51 +264,6 @@ public abstract class SqlOwnershipContract extends SqlSuccessionContract {
   }
 
   @Test
-  void writesNoRowTwiceIfAnUnrecordedSinkStartsLater() throws Exception {
-    commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
-    catalog.setRecording(false);
-    FakeJob disjoint = submitJob(catalog, "b");
-
-    assertStops(submitJob(catalog, "a")).contains("would replay split a", "finalize-upgrade");
-    commitRow(disjoint, 2, 1);
-    disjoint.addSplit("a");
-    assertStops(disjoint).contains("would replay split a");
-
-    assertThat(readIds()).containsExactly(1L, 2L);
-    assertThat(queryText("SELECT sink_id FROM epochlog_progress WHERE start_vnode = -1"))
-        .hasSize(1);
-  }
-
-  @Test
-  void writesNoRowTwiceIfAnUnrecordedSinkCommitsLater() throws Exception {
-    catalog.setRecording(false);
-    FakeJob late = submitJob(catalog, "a");
-    try (SinkDriver driver = late.createDriver(0)) {
-      driver.claimVnodes();
-      commitRow(submitJob(new FakeCatalog(), "a"), 1, 1);
-
-      assertFailure(SinkException.Kind.RETRYABLE, driver.addRow(0, 1, 1, "")::commitRows);
-    }
-    assertStops(late).contains("would replay split a");
-    catalog.setRecording(true);
-    assertStops(late).contains("would replay split a");
-    late.allowReplay();
-    commitRow(late, 2, 1);
-
-    assertThat(readIds()).containsExactly(1L, 2L);
-  }
-
-  @Test
-  void stopsANewUnrecordedSinkOnlyAtTheUnrecordedRowsOfAnotherCluster() throws Exception {
-    FakeCatalog other = new FakeCatalog();
-    List.of(catalog, other).forEach(cluster -> cluster.setRecording(false));
-    commitRow(submitJob(catalog, "a"), 1, 1);
-    commitRow(submitJob(catalog, "b"), 2, 1);
-
-    assertStops(submitJob(other, "a")).contains("no record of their sink", "finalize-upgrade");
-  }
-
-  @Test
   void recordsTheSinksOfAnEarlierReleaseWithoutAStop() throws Exception {
     FakeJob dropped = submitJob(catalog, "a");
     commitRow(dropped, 1, 1);

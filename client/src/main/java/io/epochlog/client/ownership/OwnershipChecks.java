@@ -13,9 +13,9 @@ import java.util.Set;
 public final class OwnershipChecks {
   private OwnershipChecks() {}
 
-  /** Returns whether the feature level lets the sink store a record in its target. */
+  /** Returns whether the sink stores a record in its target, as every worker's claim does. */
   public static boolean isRecording(SinkClaim claim) {
-    return claim.ownershipContext().filter(OwnershipContext::isRecording).isPresent();
+    return claim.ownershipContext().isPresent();
   }
 
   /** Creates a stop that {@code sink adopt} ends. */
@@ -23,12 +23,11 @@ public final class OwnershipChecks {
     String command =
         claim
             .ownershipContext()
-            .filter(OwnershipContext::isRecording)
             .map(
                 context ->
                     "epochlog sink adopt %s %s"
                         .formatted(context.job().getName(), context.sink().getName()))
-            .orElse("epochlog cluster finalize-upgrade; epochlog sink adopt JOB SINK");
+            .orElse("epochlog sink adopt JOB SINK");
     return new SinkException(
         SinkException.Kind.REJECTED,
         "%s. To continue, run: %s %s".formatted(reason, command, flags),

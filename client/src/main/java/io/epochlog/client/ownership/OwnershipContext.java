@@ -15,7 +15,6 @@ import java.util.Optional;
  * What a claim needs to record its sink in the target, and to compare it with the other writers.
  *
  * @param splitCount that of the job when the reader was assigned
- * @param isRecording false while the feature level lets a sink only read its target's records
  * @param isReplayingFormerTable whether {@code sink} names a table that the sink has left, and that
  *     gets lost rows again
  */
@@ -26,7 +25,6 @@ public record OwnershipContext(
     TableAdoption adoption,
     SharingRules rules,
     Catalog catalog,
-    boolean isRecording,
     boolean isReplayingFormerTable) {
   /** Blocking access to the cluster's catalog of present and dropped jobs. */
   public interface Catalog {

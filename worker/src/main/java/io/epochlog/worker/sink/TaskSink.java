@@ -22,7 +22,6 @@ import io.epochlog.client.memory.ConnectionMemory;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.SharingRules;
 import io.epochlog.client.stream.SinkTaskFailure;
-import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
@@ -206,7 +205,6 @@ final class TaskSink {
             assignment.getAdoption(),
             new SharingRules(connectors),
             new CatalogClient(sinkTask.context(), assignment),
-            FeatureLevel.fromNumber(assignment.getFeatureLevel()).isAtLeast(FeatureLevel.V0_4),
             assignment.hasCurrentConnector()
                 && !new ConnectorOptions(assignment.getCurrentConnector())
                     .getList("table")

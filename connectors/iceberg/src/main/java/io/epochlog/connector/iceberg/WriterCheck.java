@@ -13,7 +13,6 @@ import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.TargetRecord;
 import io.epochlog.rpc.proto.WriterRecord;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,9 +35,6 @@ final class WriterCheck {
 
   /** The value of the sink's property that is known to cover its input. */
   private @Nullable String verifiedProperty;
-
-  /** Below feature level 0.4, the property of each compared sink, which is empty if it has none. */
-  private final Map<String, String> comparedProperties = new HashMap<>();
 
   WriterCheck(IcebergOptions options, SinkClaim claim, PropertyKeys keys) {
     this.options = options;
@@ -64,9 +60,6 @@ final class WriterCheck {
    */
   Map<String, String> checkCommit(TableMetadata base) throws SinkException {
     if (!OwnershipChecks.isRecording(claim)) {
-      if (claim.ownershipContext().isPresent()) {
-        checkWithoutRecord(base);
-      }
       return Map.of();
     }
     String property = base.properties().get(RecordedWriter.KEY_PREFIX + progressId);
@@ -88,32 +81,6 @@ final class WriterCheck {
     }
     verifiedProperty = property;
     return Map.of();
-  }
-
-  /**
-   * Compares only the sinks of other clusters, because this level stores no {@code --allow-replay}.
-   * A sink with progress stops only at input that is known to be equal.
-   */
-  private void checkWithoutRecord(TableMetadata base) throws SinkException {
-    boolean isNew = !base.properties().containsKey(keys.progress());
-    for (String otherId : listOtherProgressIds(base)) {
-      String property = base.properties().getOrDefault(RecordedWriter.KEY_PREFIX + otherId, "");
-      if (property.equals(comparedProperties.get(otherId))
-          || !(isNew || (!property.isEmpty() && getContext().job().hasSource()))) {
-        continue;
-      }
-      if (getContext().catalog().listJobs().stream()
-          .flatMap(job -> selectTargets(job, otherId))
-          .findAny()
-          .isEmpty()) {
-        Optional<String> conflict =
-            findReplay(base, otherId, OwnershipChecks.fetchJob(claim), Optional.empty());
-        if (conflict.isPresent()) {
-          throw OwnershipChecks.createStop(claim, conflict.get(), SharingRules.REPLAY_OPTION);
-        }
-      }
-      comparedProperties.put(otherId, property);
-    }
   }
 
   /** Returns the record of the last replaced sink that has written the table. */

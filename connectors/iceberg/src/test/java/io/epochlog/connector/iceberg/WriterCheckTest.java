@@ -216,27 +216,6 @@ class WriterCheckTest {
     }
   }
 
-  @Test
-  void comparesInputBelowTheFeatureLevelAndRecordsNothing() throws Exception {
-    cluster.setRecording(false);
-    FakeJob replaying = submitJob(cluster, "a");
-    try (SinkDriver late = replaying.createDriver(0)) {
-      late.claimVnodes();
-      commitRow(submitJob(new FakeCatalog(), "a"), 1);
-
-      assertStops(late.addRow(0, 1, "late")::commitRows, "would replay split a");
-    }
-    assertStops(() -> claimTable(replaying), "would replay split a", "finalize-upgrade");
-    commitRow(submitJob(cluster, "b"), 2);
-    assertThat(listRecordKeys()).hasSize(1);
-
-    cluster.setRecording(true);
-    assertStops(() -> claimTable(replaying), "would replay split a");
-    replaying.allowReplay();
-    commitRow(replaying, 3);
-    assertIds(1L, 2L, 3L);
-  }
-
   private FakeJob submitJob(FakeCatalog catalog, String... splitIds) {
     return catalog.submitJob(SCHEMA, splitIds).addSink(options);
   }

@@ -51,7 +51,6 @@ public final class VersionColumns implements KeyHistory.VersionIndexFilter {
     if (storedIndex == options.keyOrder().versionIndex()) {
       return true;
     }
-    // Queries need the feature level at which sinks are recorded.
     if (storedIndex < 0 || !OwnershipChecks.isRecording(claim)) {
       return false;
     }

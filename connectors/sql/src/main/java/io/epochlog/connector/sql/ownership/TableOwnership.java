@@ -49,7 +49,7 @@ import java.util.stream.Collectors;
  * <p>The checks read files and call the coordinator, so they run without a lock. One transaction
  * then locks the table's records, fences the ended writers, verifies that the checked facts still
  * hold, takes over the key table and stores the record. A {@link ForeignWriterCheck} of the other
- * shards follows. A claim that records nothing has an {@link UnrecordedSinkCheck}.
+ * shards follows.
  */
 public final class TableOwnership {
   private static final int MAX_ATTEMPT_COUNT = 5;
@@ -72,7 +72,6 @@ public final class TableOwnership {
   private final SinkClaim claim;
   private final WriterRows rows;
   private final TableAdoption adoption;
-  private final UnrecordedSinkCheck unrecordedCheck;
   private final PartitionRecorder partitionRecorder;
 
   public TableOwnership(
@@ -83,7 +82,6 @@ public final class TableOwnership {
     this.options = options;
     this.claim = claim;
     rows = new WriterRows(connection, location.progressTable());
-    unrecordedCheck = new UnrecordedSinkCheck(location, options, claim);
     partitionRecorder = new PartitionRecorder(location, claim.sinkId());
     adoption =
         claim
@@ -103,7 +101,6 @@ public final class TableOwnership {
       throws SQLException, SinkException {
     for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
       try {
-        unrecordedCheck.checkClaim(wasAccepted);
         List<WriterRows.Row> ownRows = readOwnRows();
         if ((isCurrent(ownRows) || tryAcquireTable(ownRows, start, wasAccepted))
             && tryCheckOtherShards(wasAccepted)) {
@@ -137,7 +134,6 @@ public final class TableOwnership {
 
   /** Runs last in each transaction with rows. */
   public void checkCommit() throws SQLException, SinkException {
-    unrecordedCheck.checkCommit();
     if (OwnershipChecks.isRecording(claim)) {
       partitionRecorder.recordPartitions(session.listPartitionIds());
     }

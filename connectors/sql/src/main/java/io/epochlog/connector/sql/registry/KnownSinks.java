@@ -46,7 +46,7 @@ public final class KnownSinks {
     this.options = options;
   }
 
-  /** Reads the cluster's catalog, unless the feature level is too low for that. */
+  /** Reads the cluster's catalog, if the claim has one. */
   public static KnownSinks fetchSinks(SinkClaim claim, SqlSinkOptions options)
       throws SinkException {
     return OwnershipChecks.isRecording(claim)
