@@ -291,7 +291,7 @@ public final class LocalNode {
                 readResource("common.options"),
                 readResource("aot-cache.options"),
                 readResource("node.options"),
-                getRole() == Role.COORDINATOR ? readResource("coordinator.options") : "",
+                getRole() == Role.WORKER ? "" : readResource(getRole().getName() + ".options"),
                 classPath.replace("\\", "\\\\").replace("\"", "\\\"")));
   }
 
