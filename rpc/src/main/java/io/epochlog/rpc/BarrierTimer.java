@@ -40,6 +40,11 @@ public final class BarrierTimer {
     return startedEpoch;
   }
 
+  /** Returns the first barrier that has been announced and not started, or 0. */
+  public long getPendingEpoch() {
+    return dueNanosByEpoch.isEmpty() ? 0 : dueNanosByEpoch.firstKey();
+  }
+
   /** Returns the time until the next barrier, which is not positive if that is overdue. */
   public Duration getNextBarrierDelay() {
     Map.Entry<Long, Long> next = dueNanosByEpoch.firstEntry();

@@ -100,6 +100,9 @@ final class BarrierWriter implements AutoCloseable {
 
   private boolean saturated;
 
+  /** The report of a segment that has become durable ahead of its barrier. */
+  private ReportPhaseRequest.@Nullable Builder earlyReport;
+
   /** Creates a writer that calls {@code listener} only from later tasks of the loop. */
   BarrierWriter(
       WriterContext context,
@@ -142,9 +145,17 @@ final class BarrierWriter implements AutoCloseable {
     }
   }
 
-  /** See {@link EarlyFlushTimer#shortenLead}. */
-  void shortenFlushLead() {
-    earlyFlush.shortenLead();
+  /** See {@link EarlyFlushTimer#includePrefetch}. */
+  void includePrefetchInLead() {
+    earlyFlush.includePrefetch();
+  }
+
+  /**
+   * Returns the next barrier if it has been announced, or 0. The actors may end its segment before
+   * {@link Listener#handleBarrier}, and the report then waits for that call.
+   */
+  long getPendingEpoch() {
+    return barriers.getPendingEpoch();
   }
 
   /** Tells the coordinator of the source's splits, and runs {@code onAccepted} once it has them. */
@@ -185,6 +196,10 @@ final class BarrierWriter implements AutoCloseable {
     segmentEndNanos.add(loop.getNanoTime());
     earlyFlush.recordBarrier();
     saturated = listener.handleBarrier(epoch);
+    if (earlyReport != null) {
+      reportSegment(earlyReport);
+      earlyReport = null;
+    }
     announceBarrier();
   }
 
@@ -197,6 +212,17 @@ final class BarrierWriter implements AutoCloseable {
           }
         };
     listener.prepareForBarrier(() -> loop.execute(() -> segments.flushBlocks(onDurable)));
+  }
+
+  private void reportSegment(ReportPhaseRequest.Builder report) {
+    Long endNanos = segmentEndNanos.poll();
+    if (endNanos != null) {
+      stages.recordStage(Stage.STAGE_SEGMENT_UPLOAD, endNanos);
+    }
+    sendReport(
+        report
+            .setSaturated(saturated)
+            .setStartPosition(position.advancePosition(report.getSegment())));
   }
 
   private void sendReport(ReportPhaseRequest.Builder report) {
@@ -255,14 +281,12 @@ final class BarrierWriter implements AutoCloseable {
 
     @Override
     public void handleDurableSegment(ReportPhaseRequest.Builder report) {
-      Long endNanos = segmentEndNanos.poll();
-      if (endNanos != null) {
-        stages.recordStage(Stage.STAGE_SEGMENT_UPLOAD, endNanos);
+      if (report.getPhase().getEpoch() > barriers.getStartedEpoch()) {
+        earlyFlush.finishFlush();
+        earlyReport = report;
+      } else {
+        reportSegment(report);
       }
-      sendReport(
-          report
-              .setSaturated(saturated)
-              .setStartPosition(position.advancePosition(report.getSegment())));
     }
 
     @Override

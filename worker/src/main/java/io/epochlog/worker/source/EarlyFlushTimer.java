@@ -18,7 +18,8 @@ final class EarlyFlushTimer {
   private final EventLoop loop;
   private final Runnable flush;
   private @Nullable ScheduledTask timer;
-  private final long maxLeadNanos;
+  private final long intervalNanos;
+  private long maxLeadNanos;
   private long marginNanos = MARGIN_NANOS;
   private long estimateNanos = INITIAL_ESTIMATE_NANOS;
   private long startNanos;
@@ -27,16 +28,18 @@ final class EarlyFlushTimer {
 
   EarlyFlushTimer(EventLoop loop, Duration checkpointInterval, Runnable flush) {
     this.loop = loop;
-    this.maxLeadNanos = Math.min(MAX_LEAD_NANOS, checkpointInterval.toNanos() / 4);
+    this.intervalNanos = checkpointInterval.toNanos();
+    this.maxLeadNanos = Math.min(MAX_LEAD_NANOS, intervalNanos / 4);
     this.flush = flush;
   }
 
   /**
-   * Shortens the lead for a source whose last rows of a segment are those of the flush. A margin
-   * would add to the age of every row.
+   * Adapts the lead to a source whose last rows of a segment are those that the flush fetches. A
+   * margin would add to the age of every row, and a lead that the flush needs adds nothing.
    */
-  void shortenLead() {
+  void includePrefetch() {
     marginNanos = 0;
+    maxLeadNanos = Math.min(MAX_LEAD_NANOS, intervalNanos / 2);
   }
 
   void announceBarrier(Duration delay) {

@@ -7,14 +7,18 @@ import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.core.runtime.TaskExecutor;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a fetch of a {@link PrefetchingSource}, and the polls of its rows, ahead of each early
- * flush. A barrier that comes first waits for them up to {@link #MAX_BARRIER_DELAY}, because rows
- * that miss it wait for a whole checkpoint interval. Confined to the writers' loop.
+ * Puts a fetch of a {@link PrefetchingSource}, and the polls of its rows, ahead of each barrier. No
+ * further rows are expected before the barrier, so the segment then ends, and its last rows share
+ * one append with its index. If the barrier has not been announced, the rows are only flushed.
+ *
+ * <p>A barrier that comes first waits up to {@link #MAX_BARRIER_DELAY}, because rows that miss it
+ * wait for a whole checkpoint interval. Confined to the writers' loop.
  */
 final class InputPrefetcher implements AutoCloseable {
   static final Duration MAX_BARRIER_DELAY = Duration.ofMillis(50);
@@ -31,6 +35,7 @@ final class InputPrefetcher implements AutoCloseable {
   private final TaskExecutor executor;
   private final PrefetchingSource source;
   private final ActorScheduler scheduler;
+  private final LongSupplier pendingEpoch;
 
   /** Keeps a prefetch that hangs from delaying each barrier, and from queuing further calls. */
   private final AtomicBoolean isFetching = new AtomicBoolean();
@@ -38,11 +43,18 @@ final class InputPrefetcher implements AutoCloseable {
   private State state = State.NOT_STARTED;
   private long segmentCount;
   private long barrierEpoch;
+  private long endedEpoch;
   private @Nullable ScheduledTask barrierTimer;
   private boolean wasSaturated;
 
+  /** {@code pendingEpoch} is {@link BarrierWriter#getPendingEpoch}. */
   InputPrefetcher(
-      GuardedLoop loop, TaskExecutor executor, PrefetchingSource source, ActorScheduler scheduler) {
+      GuardedLoop loop,
+      TaskExecutor executor,
+      PrefetchingSource source,
+      ActorScheduler scheduler,
+      LongSupplier pendingEpoch) {
+    this.pendingEpoch = pendingEpoch;
     this.loop = loop;
     this.executor = executor;
     this.source = source;
@@ -103,10 +115,12 @@ final class InputPrefetcher implements AutoCloseable {
       return;
     }
     state = State.FINISHED;
-    if (barrierTimer == null) {
-      scheduler.requestFlushes(onFlushed);
-    } else {
+    if (barrierTimer != null) {
       endSegment();
+    } else if (pendingEpoch.getAsLong() > 0) {
+      requestCuts(pendingEpoch.getAsLong());
+    } else {
+      scheduler.requestFlushes(onFlushed);
     }
   }
 
@@ -117,6 +131,13 @@ final class InputPrefetcher implements AutoCloseable {
     }
     segmentCount++;
     state = State.NOT_STARTED;
-    wasSaturated = scheduler.requestCuts(barrierEpoch);
+    requestCuts(barrierEpoch);
+  }
+
+  private void requestCuts(long epoch) {
+    if (epoch > endedEpoch) {
+      endedEpoch = epoch;
+      wasSaturated = scheduler.requestCuts(epoch);
+    }
   }
 }

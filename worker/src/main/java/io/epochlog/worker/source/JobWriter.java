@@ -234,13 +234,14 @@ final class JobWriter implements BarrierWriter.Listener, AutoCloseable {
     scheduler.startPolling(newSource);
     evictor.scheduleCheck();
     if (newSource.connector() instanceof PrefetchingSource prefetching) {
-      writer.shortenFlushLead();
+      writer.includePrefetchInLead();
       prefetcher =
           new InputPrefetcher(
               loop,
               resources.createExecutor("prefetch-" + assignment.getJob().getName(), 1),
               prefetching,
-              scheduler);
+              scheduler,
+              writer::getPendingEpoch);
     }
     boolean ownsFirstVnode = VnodeRanges.fromMessage(assignment.getVnodes()).contains(0);
     if (ownsFirstVnode && newSource.monitor().isPresent()) {

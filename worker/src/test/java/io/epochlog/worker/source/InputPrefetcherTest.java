@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochlog.client.connector.PrefetchingSource;
 import io.epochlog.client.connector.SourceReader;
 import io.epochlog.client.connector.Split;
+import io.epochlog.rpc.proto.PollWriterResponse;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The barriers are not announced, so each one starts its own prefetch. */
+/** A barrier that is not announced starts its own prefetch. */
 class InputPrefetcherTest {
   /** For each of the actor's two splits. They fill several buffers. */
   private static final int ROW_COUNT = 500;
@@ -55,6 +56,32 @@ class InputPrefetcherTest {
       fixture.completeCheckpoint();
       assertThat(fixture.getSavedRowCount()).isEqualTo(2L * epoch * ROW_COUNT);
     }
+  }
+
+  @Test
+  void endsTheSegmentOfAnAnnouncedBarrierEarlyAndReportsItWhenDue() {
+    startWriter(
+        onFetched -> {
+          source.rowsPerSplit += ROW_COUNT;
+          source.inputListener.run();
+          onFetched.run();
+        });
+    fixture.completeCheckpoint();
+    long savedRowCount = fixture.getSavedRowCount();
+    fixture.coordinator.updateWriters(state -> state.setBarrierEpoch(2).setBarrierDelayUs(200_000));
+
+    fixture.runForMillis(195);
+    int appendCount = fixture.blobNodes.getAppendCount();
+    assertThat(fixture.coordinator.getCheckpointReports(2)).isEmpty();
+    source.rowsPerSplit++;
+    source.inputListener.run();
+    fixture.completeCheckpoint(Duration.ofMillis(10));
+
+    assertThat(fixture.blobNodes.getAppendCount()).isEqualTo(appendCount);
+    assertThat(fixture.getSavedRowCount()).isEqualTo(savedRowCount + 2 * ROW_COUNT);
+    fixture.coordinator.updateWriters(PollWriterResponse.Builder::clearBarrierDelayUs);
+    fixture.completeCheckpoint();
+    assertThat(fixture.getSavedRowCount()).isEqualTo(savedRowCount + 4 * ROW_COUNT + 2);
   }
 
   @Test
