@@ -167,7 +167,9 @@ public final class Coordinator
 
   @Override
   public void recordExchange(String workerId) {
-    getLeader().recordExchange(workerId);
+    if (leader != null) {
+      leader.recordExchange(workerId);
+    }
   }
 
   @Override
@@ -178,6 +180,11 @@ public final class Coordinator
   @Override
   public Duration getMaxCallDelay() {
     return getLeader().getHeartbeatTimeout();
+  }
+
+  @Override
+  public String chooseRelay(int nodeHash) {
+    return leader == null ? "" : leader.chooseRelay(nodeHash);
   }
 
   private Leader getLeader() {

@@ -16,6 +16,7 @@ import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.config.CoordinatorAddress;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.exchange.ExchangeServer;
+import io.epochlog.rpc.exchange.RelayForwarder;
 import io.epochlog.rpc.netty.NettyRuntime;
 import io.epochlog.rpc.proto.NodeStatus;
 import io.epochlog.rpc.proto.Request;
@@ -91,7 +92,11 @@ public final class CoordinatorNode implements AutoCloseable {
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
       endpoint.listen(
           config.listenAddress(),
-          new ExchangeServer(endpoint.getLoop(), coordinator, log.routeRequests(coordinator)));
+          new RelayForwarder(
+              endpoint,
+              config.cluster(),
+              runtime.createRandom().nextLong(),
+              new ExchangeServer(endpoint.getLoop(), coordinator, log.routeRequests(coordinator))));
       WarmUpScheduler warmUp = new WarmUpScheduler(runtime, endpoint.getLoop(), coordinator);
       log.setWarmUpCheck(warmUp::isPending);
       log.start(coordinator);

@@ -96,6 +96,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
   private final RandomGenerator random;
   private final Options options;
   private final LeaderProber prober;
+  private final RelayRouter router;
   private final Set<Call> openCalls = new LinkedHashSet<>();
   private final List<CoordinatorClient> followers = new ArrayList<>();
 
@@ -135,6 +136,7 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
     this.coordinators = cluster.coordinators();
     this.random = random;
     this.options = options;
+    router = new RelayRouter(endpoint, coordinators, options.attemptTimeout(), random);
     this.prober =
         new LeaderProber(endpoint, coordinators, options, this::needsProbe, this::confirmLeader);
   }
@@ -365,12 +367,9 @@ public final class CoordinatorClient implements CoordinatorCaller, AutoCloseable
       guessedLeader = !sentAttempt && searcher == null;
       sentAttempt = true;
       long timeoutNanos = Math.max(minAttemptNanos, deadlineNanos - loop.getNanoTime());
-      endpoint
-          .callUntilLost(
-              coordinators.get(attemptIndex).rpcAddress(),
-              request,
-              options.attemptTimeout(),
-              Duration.ofNanos(Math.max(1, timeoutNanos)))
+      router
+          .call(
+              coordinators.get(attemptIndex), request, Duration.ofNanos(Math.max(1, timeoutNanos)))
           .whenComplete(
               (reply, failure) -> {
                 if (failure == null) {

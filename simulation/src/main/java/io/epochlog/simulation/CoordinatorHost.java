@@ -10,6 +10,7 @@ import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.config.NodeConfig;
 import io.epochlog.rpc.exchange.ExchangeServer;
+import io.epochlog.rpc.exchange.RelayForwarder;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -59,6 +60,12 @@ final class CoordinatorHost extends SimulatedHost {
                 isInExchange
                     ? observeCall(node, request, callHandler.handleRequest(request, payload))
                     : callHandler.handleRequest(request, payload));
+    RelayForwarder forwarder =
+        new RelayForwarder(
+            endpoint,
+            config.cluster(),
+            config.nodeId().value().hashCode() + world.getCluster().getNanoTime() * 31,
+            server);
     endpoint.listen(
         config.listenAddress(),
         (request, payload) -> {
@@ -66,8 +73,8 @@ final class CoordinatorHost extends SimulatedHost {
             payload.release();
             throw new RpcException(ErrorCode.UNAVAILABLE, "the connection was reset");
           }
-          isInExchange = request.hasExchange();
-          return server.handleRequest(request, payload);
+          isInExchange = request.hasExchange() || request.hasRelay();
+          return forwarder.handleRequest(request, payload);
         });
   }
 

@@ -87,6 +87,8 @@ final class CoverageObserver implements Observer {
     recordIf(code == ErrorCode.FENCED, Coverage.STALE_CALLER_FENCED);
     recordIf(response.getExchange().getSessionLost(), Coverage.EXCHANGE_SESSION_LOST);
     recordIf(
+        response.hasExchange() && !request.getRelayTargetId().isEmpty(), Coverage.EXCHANGE_RELAYED);
+    recordIf(
         response.getPollLog().getBlobsList().stream()
             .anyMatch(blob -> blob.getLastIndex().getHasEarlierPages()),
         Coverage.INDEX_PAGES_LOCATED);

@@ -1,5 +1,7 @@
 package io.epochlog.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.write.checkpoint.BarrierSchedule;
 import io.epochlog.fake.FakeNode;
@@ -10,11 +12,15 @@ import io.epochlog.simulation.model.Observer;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.World;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The scenario in which reports are slower than the interval, and then the leader fails. */
 final class PlannedBarrierRaces implements WorkerFaults.Script {
   private static final Duration REPORT_DELAY = Duration.ofMillis(250);
+  private static final long MAX_FOLLOWER_FAULT_MILLIS = 750;
   private static final Duration PERIOD = Duration.ofSeconds(4);
 
   @Override
@@ -42,6 +48,7 @@ final class PlannedBarrierRaces implements WorkerFaults.Script {
       world.addObserver(this);
       long generation = getLog().getWriters().getGeneration().value();
       delayAllReports();
+      failFollower();
       failLeaderWithAnsweredReports();
       failLeaderAfterRaisingInterval();
       require(
@@ -71,6 +78,32 @@ final class PlannedBarrierRaces implements WorkerFaults.Script {
       require(
           epochCount >= PERIOD.toMillis() / getLog().getSpec().getCheckpointIntervalMs() - 2,
           "SlowReportsSkipNoBarrier: %d checkpoints in %s".formatted(epochCount, PERIOD));
+    }
+
+    /** In a large cluster, the follower relays for half of the nodes. */
+    private void failFollower() {
+      delayReports(_ -> false);
+      load.runFor(Duration.ofSeconds(1));
+      String leaderId = cluster.consensus.findLeader().orElseThrow().value();
+      Map<Boolean, List<CoordinatorHost>> hosts =
+          cluster.coordinators.stream()
+              .collect(Collectors.partitioningBy(host -> host.getName().equals(leaderId)));
+      List<CoordinatorHost> followers = requireNonNull(hosts.get(false));
+      if (followers.isEmpty()) {
+        return;
+      }
+      CoordinatorHost follower = world.getDraws().drawElement(followers);
+      switch (world.getDraws().drawInt(0, 2)) {
+        case 0 -> faults.freezeHost(follower);
+        case 1 -> faults.cutOneWay(follower, cluster.workers);
+        default -> faults.cutOneWay(follower, requireNonNull(hosts.get(true)));
+      }
+      SteadyLoad.Period period = load.runFor(PERIOD);
+      require(
+          period.maxCheckpointMillis() < MAX_FOLLOWER_FAULT_MILLIS
+              && period.unhealthyWorkerIds().isEmpty(),
+          "FollowerFaultsCostLittle: " + period);
+      faults.endFaults();
     }
 
     /** Only the failed leader has the other workers' reports of several epochs. */

@@ -57,6 +57,7 @@ final class SimulatedCluster {
                 .map(name -> new CoordinatorAddress(new NodeId(name), formatAddress(name)))
                 .toList(),
             null);
+    world.getReleases().setCoordinatorIds(coordinatorNames);
     consensus = new ConsensusGroup(world, coordinatorCount);
     for (String name : coordinatorNames) {
       coordinators.add(

@@ -195,8 +195,11 @@ final class Simulation {
                     seed % 4 == 0 ? LeaderOverload.LARGE_WORKER_COUNT : SCRIPT_WORKER_COUNT,
                     new LeaderOverload());
             case PLANNED_BARRIERS -> {
-              world.setCheckpointInterval(world.getDraws().drawMillis(40, 120));
-              runScript(world, seed, SCRIPT_WORKER_COUNT, new PlannedBarrierRaces());
+              // From 500 reports a second on, the followers relay.
+              boolean hasRelays = seed % 2 == 0;
+              world.setCheckpointInterval(world.getDraws().drawMillis(40, hasRelays ? 40 : 120));
+              runScript(
+                  world, seed, hasRelays ? 20 : SCRIPT_WORKER_COUNT, new PlannedBarrierRaces());
             }
             case ROLLBACK -> new RollbackSimulation(world).runPhases();
             case CONSUMER -> new ConsumerSimulation(world).runPhases();

@@ -30,7 +30,6 @@ final class UpgradeFaults {
             Iterables.concat(cluster.coordinators, cluster.blobNodes, cluster.workers));
 
     hosts.forEach(host -> releases.installRelease(host.getName(), FeatureLevel.PREVIOUS));
-    releases.setCoordinatorIds(cluster.coordinators.stream().map(SimulatedHost::getName).toList());
     world.addObserver(new ActorsFollowTheFeatureLevel(world));
   }
 

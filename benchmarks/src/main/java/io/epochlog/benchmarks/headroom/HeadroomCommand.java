@@ -157,10 +157,8 @@ public final class HeadroomCommand extends BaseCommand implements Callable<Integ
           LocalPorts.HOST,
           LocalPorts.findFreeRange(load.blobNodeCount));
       LightNodes.startWorkers(
-          cluster.getNode("worker-0").readConfig().cluster(),
-          load.workerCount,
-          LocalPorts.HOST,
-          load.backlog);
+          cluster.getNode("worker-0").readConfig().cluster(), LocalPorts.HOST, load);
+
       try (AdminClient admin = cluster.createAdminClient()) {
         measurePeriods(admin, period -> measureLocalProcesses(admin, cluster, period));
         for (int i = 0; i < failoverCount; i++) {

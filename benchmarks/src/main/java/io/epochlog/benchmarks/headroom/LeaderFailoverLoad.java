@@ -63,8 +63,7 @@ public final class LeaderFailoverLoad implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     LightNodes.startBlobNodes(
         readCredentials("blob-0"), load.blobNodeCount, LocalPorts.HOST, LocalPorts.HOST, basePort);
-    LightNodes.startWorkers(
-        readCredentials("worker-0"), load.workerCount, LocalPorts.HOST, load.backlog);
+    LightNodes.startWorkers(readCredentials("worker-0"), LocalPorts.HOST, load);
     ClusterConfig cluster = ClusterConfig.readFile(runDirectory.resolve("deployment/client.yaml"));
     try (AdminClient admin = AdminClient.create(cluster, Duration.ofMinutes(1));
         PrintStream output = new PrintStream(runDirectory.resolve("checkpoints").toFile(), UTF_8)) {

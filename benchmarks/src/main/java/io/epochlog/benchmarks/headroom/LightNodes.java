@@ -26,15 +26,16 @@ final class LightNodes {
     }
   }
 
-  /** Starts workers, whose sinks are down if {@code backlog} is positive. */
-  static void startWorkers(ClusterConfig credentials, int count, String host, Duration backlog) {
+  /** Starts workers, whose sinks are down if {@code load} has a backlog. */
+  static void startWorkers(ClusterConfig credentials, String host, LoadOptions load) {
     NodeRuntime runtime = new NettyRuntime(credentials);
     BlobLengthSender lengthSender = new BlobLengthSender(runtime.createEndpoint("blob-lengths"));
     lengthSender.start();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < load.workerCount; i++) {
       String nodeId = ID_PREFIX + "worker-" + host + "-" + i;
-      new LightWorker(new PollingClient(runtime, credentials, nodeId), nodeId)
-          .start(lengthSender, backlog.isZero());
+      new LightWorker(
+              new PollingClient(runtime, credentials, nodeId), nodeId, load.maxReportDelayMillis)
+          .start(lengthSender, load.backlog.isZero());
     }
   }
 }

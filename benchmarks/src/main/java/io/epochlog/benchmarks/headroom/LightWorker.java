@@ -20,10 +20,12 @@ import java.util.Set;
 final class LightWorker {
   private final PollingClient client;
   private final WorkerIdentity identity;
+  private final int maxReportDelayMillis;
   private final Set<String> startedWriters = new HashSet<>();
   private final Map<String, LightSink> sinksById = new HashMap<>();
 
-  LightWorker(PollingClient client, String nodeId) {
+  LightWorker(PollingClient client, String nodeId, int maxReportDelayMillis) {
+    this.maxReportDelayMillis = maxReportDelayMillis;
     this.client = client;
     identity = WorkerIdentity.newBuilder().setNodeId(nodeId).setIncarnation(1).build();
   }
@@ -46,7 +48,7 @@ final class LightWorker {
       PhaseId phase = writer.getStartPhase();
       if (startedWriters.add(phase.getLogId() + " " + phase.getGeneration())
           && !writer.getAdopted()) {
-        new LightWriter(client, identity, writer, lengthSender).start();
+        new LightWriter(client, identity, writer, lengthSender, maxReportDelayMillis).start();
       }
     }
   }

@@ -28,7 +28,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Answers each barrier at once, with rows in every vnode and a new offset for every split. */
+/** Answers each barrier, with rows in every vnode and a new offset for every split. */
 final class LightWriter {
   private static final int INDEX_BYTES = 1_000;
 
@@ -60,7 +60,8 @@ final class LightWriter {
       PollingClient client,
       WorkerIdentity worker,
       WriterAssignment assignment,
-      BlobLengthSender lengthSender) {
+      BlobLengthSender lengthSender,
+      int maxReportDelayMillis) {
     this.client = client;
     this.assignment = assignment;
     this.lengthSender = lengthSender;
@@ -73,7 +74,17 @@ final class LightWriter {
             .build();
     lastSegmentEpoch = findStartEpoch(assignment);
     barrierEpoch = assignment.getStartPhase().getEpoch() - 1;
-    barriers = new BarrierTimer(client.getLoop(), barrierEpoch + 1, this::sendPlannedReports);
+    barriers =
+        new BarrierTimer(
+            client.getLoop(),
+            barrierEpoch + 1,
+            epoch ->
+                client
+                    .getLoop()
+                    .schedule(
+                        Duration.ofMillis(
+                            ThreadLocalRandom.current().nextInt(maxReportDelayMillis + 1)),
+                        () -> sendPlannedReports(epoch)));
     // As in a real writer, the first blob lasts between half and all of the usual time.
     blobSegmentCount = ThreadLocalRandom.current().nextLong(computeSegmentsPerBlob(0) / 2 + 1);
   }

@@ -16,4 +16,10 @@ final class LoadOptions {
       paramLabel = "TIME",
       description = "Keep the sink down, and add the blob records of an outage this long.")
   Duration backlog = Duration.ZERO;
+
+  @Option(
+      names = "--report-delay-ms",
+      paramLabel = "N",
+      description = "Delay each segment's report at random by up to this long, as uploads do.")
+  int maxReportDelayMillis;
 }

@@ -42,7 +42,7 @@ final class NodesCommand implements Callable<Integer> {
         host,
         listenHost.isEmpty() ? host : listenHost,
         basePort);
-    LightNodes.startWorkers(readCredentials("worker-0"), load.workerCount, host, load.backlog);
+    LightNodes.startWorkers(readCredentials("worker-0"), host, load);
     Thread.currentThread().join();
     return ExitCode.OK;
   }

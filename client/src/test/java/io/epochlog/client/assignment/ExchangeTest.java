@@ -324,6 +324,11 @@ class ExchangeTest {
     public void releaseHeartbeatEarly(String workerId) {}
 
     @Override
+    public String chooseRelay(int nodeHash) {
+      return "";
+    }
+
+    @Override
     public Duration getMaxCallDelay() {
       return Duration.ofMillis(150);
     }

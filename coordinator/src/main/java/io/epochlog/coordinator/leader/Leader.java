@@ -75,6 +75,7 @@ public final class Leader {
   private final CommandQueue adminCommands;
   private final VariableNameGuard variableNames;
   private final RunCatalog runs;
+  private final RelayChooser relays;
 
   /** Creates a leader that does nothing until {@link #start}. */
   public Leader(NodeId self, Term term) {
@@ -85,6 +86,7 @@ public final class Leader {
         new NodeStatusReporter(
             term, cluster.getWorkers(), cluster.getBlobs().getNodes(), cluster.getFeatureLevels());
     runs = new RunCatalog(term, cluster.getBlobs().getNodes());
+    relays = new RelayChooser(self, term, cluster.getWorkers());
     adminCommands = new CommandQueue(term);
     variableNames = new VariableNameGuard(term, cluster.getWorkers());
   }
@@ -114,6 +116,11 @@ public final class Leader {
   /** Answers the held heartbeat of a worker, if half of its timeout has passed. */
   public void releaseHeartbeatEarly(String workerId) {
     cluster.releaseHeartbeatEarly(workerId);
+  }
+
+  /** Returns the follower that should relay for the node with {@code nodeHash}, or "". */
+  public String chooseRelay(int nodeHash) {
+    return relays.chooseRelay(nodeHash);
   }
 
   /** Returns how long a worker's heartbeat is held. */

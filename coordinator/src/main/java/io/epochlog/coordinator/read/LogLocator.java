@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** Tells sink tasks where the committed rows of one log are. It never mentions an open epoch. */
 public final class LogLocator {
@@ -45,8 +44,10 @@ public final class LogLocator {
   private final BlobNodeRegistry blobNodes;
   private final LongPolls polls;
 
-  /** While a checkpoint is announced, because the polls of several workers name each blob. */
-  private @Nullable Map<Long, BlobLocation> announcedLocationsByBlobId;
+  private record LocatedBlob(BlobRecord blob, BlobLocation location) {}
+
+  /** The last epoch's blobs until the next tick, because the polls of several workers name each. */
+  private final Map<Long, LocatedBlob> headBlobsById = new HashMap<>();
 
   private long announcementCount;
   private long firstTailEpoch;
@@ -69,6 +70,7 @@ public final class LogLocator {
 
   /** Moves the start of the tail and answers polls that have timed out. */
   public void advanceState() {
+    headBlobsById.clear();
     Duration tailWindow = term.getOptions().tailWindow();
     firstTailEpoch = findFirstEpochWithin(tailWindow);
     firstCurrentEpoch = findFirstEpochWithin(tailWindow.dividedBy(CURRENT_WINDOWS_PER_TAIL));
@@ -102,10 +104,8 @@ public final class LogLocator {
 
   /** Wakes the sink tasks that wait for a new epoch. */
   public void announceCheckpoint() {
-    announcedLocationsByBlobId = new HashMap<>();
     announcementCount++;
     polls.releaseUpdated();
-    announcedLocationsByBlobId = null;
   }
 
   /** Fails the waiting polls. */
@@ -245,11 +245,7 @@ public final class LogLocator {
             .setFirstTailEpoch(firstTailEpoch)
             .setFirstCurrentEpoch(firstCurrentEpoch);
     for (BlobRecord blob : blobs.findBlobs(ranges, after, new Epoch(through))) {
-      response.addBlobs(
-          announcedLocationsByBlobId == null
-              ? createLocation(blob)
-              : announcedLocationsByBlobId.computeIfAbsent(
-                  blob.getBlobId(), _ -> createLocation(blob)));
+      response.addBlobs(blob.getLastEpoch() == head ? findLocation(blob) : createLocation(blob));
     }
     return response;
   }
@@ -265,6 +261,18 @@ public final class LogLocator {
         .limit(BLOBS_PER_LISTING)
         .forEach(blob -> response.addBlobs(createLocation(blob)));
     return response.build();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each change of a blob replaces its record.
+  private BlobLocation findLocation(BlobRecord blob) {
+    return headBlobsById
+        .compute(
+            blob.getBlobId(),
+            (_, known) ->
+                known != null && known.blob() == blob
+                    ? known
+                    : new LocatedBlob(blob, createLocation(blob)))
+        .location();
   }
 
   private BlobLocation createLocation(BlobRecord blob) {

@@ -77,6 +77,11 @@ public record PollTimeouts(Duration periodPerCaller) {
     return getHeartbeatTimeout(callerCount).equals(MAX_HEARTBEAT_TIMEOUT);
   }
 
+  /** Returns whether followers should relay exchanges. By default, that starts at 500 a second. */
+  public boolean needsRelays(double exchangesPerSecond) {
+    return exchangesPerSecond * (double) periodPerCaller.toMillis() >= 5_000;
+  }
+
   private Duration scalePeriod(int callerCount, Duration minimum, Duration maximum) {
     return Comparators.max(
         minimum,

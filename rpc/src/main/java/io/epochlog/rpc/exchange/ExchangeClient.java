@@ -37,9 +37,6 @@ public final class ExchangeClient {
   /** Lets the calls that a reply causes travel in the exchange that replaces it. */
   private static final long REPLACEMENT_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** Further calls wait and share one exchange, so a slow leader gets fewer messages. */
-  private static final int MAX_OPEN_COUNT = ExchangeRules.MAX_HELD_COUNT + 2;
-
   private static final long NEVER = Long.MAX_VALUE;
 
   private final GuardedLoop loop;
@@ -132,7 +129,7 @@ public final class ExchangeClient {
   }
 
   private void sendDueExchange() {
-    if (sendNanos <= getElapsedNanos() && openExchanges.size() < MAX_OPEN_COUNT) {
+    if (sendNanos <= getElapsedNanos() && openExchanges.size() < ExchangeRules.MAX_OPEN_COUNT) {
       Exchange exchange = new Exchange();
       openExchanges.add(exchange);
       loop.handleOutcome(

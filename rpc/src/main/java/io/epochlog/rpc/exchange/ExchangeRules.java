@@ -11,6 +11,9 @@ final class ExchangeRules {
   /** The leader holds at most this many exchanges of a session. */
   static final int MAX_HELD_COUNT = 2;
 
+  /** Further calls wait and share one exchange, so a slow leader gets fewer messages. */
+  static final int MAX_OPEN_COUNT = MAX_HELD_COUNT + 2;
+
   private ExchangeRules() {}
 
   /**
@@ -25,6 +28,11 @@ final class ExchangeRules {
       case REPORT_PHASE -> request.getReportPhase().getPhase().getSinkId().isEmpty();
       default -> false;
     };
+  }
+
+  /** Returns whether a follower may forward {@code request} to the leader. */
+  static boolean isRelayed(Request request) {
+    return request.hasExchange() || request.hasBlobHeartbeat() || request.hasProbeLeader();
   }
 
   /** Returns whether {@code request} reports a writer's segment. */

@@ -6,6 +6,7 @@ import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.Reply;
 import io.epochlog.rpc.RequestHandler;
 import io.epochlog.rpc.RpcException;
+import io.epochlog.rpc.proto.Empty;
 import io.epochlog.rpc.proto.ErrorCode;
 import io.epochlog.rpc.proto.ExchangeAnswer;
 import io.epochlog.rpc.proto.ExchangeCall;
@@ -31,7 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A coordinator's end of the exchange. It passes each call to the handler as if it had come singly,
- * and returns the answers in the oldest exchange that it holds. Confined to its loop.
+ * and returns the answers in the oldest exchange that it holds. The batches of a {@link
+ * RelayForwarder} are a session too, whose calls are other nodes' requests. Confined to its loop.
  */
 public final class ExchangeServer implements RequestHandler {
   /** What the exchange needs of a coordinator, apart from the answers to calls. */
@@ -42,7 +44,7 @@ public final class ExchangeServer implements RequestHandler {
     /** Throws the error {@code NOT_LEADER} unless this coordinator leads. */
     void requireLeadership();
 
-    /** Counts an exchange as a heartbeat of the worker {@code workerId}, which has sent it. */
+    /** Counts a heartbeat of the worker {@code workerId}, if this coordinator leads. */
     void recordExchange(String workerId);
 
     /** Answers the held heartbeat of a worker now, if it is soon due. */
@@ -50,6 +52,9 @@ public final class ExchangeServer implements RequestHandler {
 
     /** Returns how long a call may wait for a report, and a report's answer for the commit. */
     Duration getMaxCallDelay();
+
+    /** Returns the follower that should relay for the node with {@code nodeHash}, or "". */
+    String chooseRelay(int nodeHash);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ExchangeServer.class);
@@ -59,6 +64,15 @@ public final class ExchangeServer implements RequestHandler {
 
   /** Two more reports, which force a reply, fit into this time at an interval of 100 ms. */
   private static final long MIN_PLANNED_MICROS = 150_000;
+
+  /** Further batches usually force a relay's reply within this time. */
+  private static final Duration MAX_RELAY_ANSWER_DELAY = Duration.ofMillis(50);
+
+  /** A relay with workers sends batches far more often. */
+  private static final Duration RELAY_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  /** The checks for which a silent relay excuses its workers, who leave it within 400 ms. */
+  private static final int MAX_EXCUSED_CHECK_COUNT = 4;
 
   private record Answer(long callId, Response response, long createdNanos) {}
 
@@ -78,12 +92,37 @@ public final class ExchangeServer implements RequestHandler {
 
   @Override
   public CompletableFuture<Reply> handleRequest(Request request, ByteBuf payload) {
+    if (request.hasRelay()) {
+      payload.release();
+      return handleExchange(request.getRelay(), /* isRelay= */ true, null);
+    }
+    return routeRequest(request, payload, null);
+  }
+
+  private CompletableFuture<Reply> routeRequest(
+      Request request, ByteBuf payload, @Nullable Session relay) {
     if (request.hasExchange()) {
       payload.release();
-      return handleExchange(request.getExchange());
+      return handleExchange(request.getExchange(), /* isRelay= */ false, relay);
+    }
+    if (relay != null && request.hasProbeLeader()) {
+      return CompletableFuture.completedFuture(
+          new Reply(Response.newBuilder().setEmpty(Empty.getDefaultInstance()).build()));
     }
     CompletableFuture<Reply> reply = handler.handleRequest(request, payload);
-    return request.hasPollAssignments() ? reply.thenApply(this::offerExchanges) : reply;
+    return switch (request.getBodyCase()) {
+      case POLL_ASSIGNMENTS -> reply.thenApply(this::offerExchanges);
+      case BLOB_HEARTBEAT ->
+          reply.thenApply(
+              answer -> offerRelay(answer, request.getBlobHeartbeat().getNode().getNodeId()));
+      default -> reply;
+    };
+  }
+
+  private Reply offerRelay(Reply reply, String nodeId) {
+    return new Reply(
+        reply.response().toBuilder().setRelayId(host.chooseRelay(nodeId.hashCode())).build(),
+        reply.payload());
   }
 
   private Reply offerExchanges(Reply reply) {
@@ -92,10 +131,13 @@ public final class ExchangeServer implements RequestHandler {
         reply.payload());
   }
 
-  private CompletableFuture<Reply> handleExchange(ExchangeRequest exchange) {
+  private CompletableFuture<Reply> handleExchange(
+      ExchangeRequest exchange, boolean isRelay, @Nullable Session relay) {
     host.requireLeadership();
     for (ExchangeCall call : exchange.getCallsList()) {
-      if (!ExchangeRules.isExchanged(call.getRequest())) {
+      if (!(isRelay
+          ? ExchangeRules.isRelayed(call.getRequest())
+          : ExchangeRules.isExchanged(call.getRequest()))) {
         throw new RpcException(
             ErrorCode.PERMISSION_DENIED,
             "an exchange may not carry this " + call.getRequest().getBodyCase() + " request");
@@ -107,14 +149,14 @@ public final class ExchangeServer implements RequestHandler {
       if (session != null) {
         session.close(null);
       }
-      session = new Session(exchange.getClientId(), exchange.getSessionNumber());
+      session = new Session(exchange.getClientId(), exchange.getSessionNumber(), isRelay);
       sessionsByClientId.put(exchange.getClientId(), session);
       scheduleSweep();
     }
     return session != null
             && exchange.getSessionNumber() == session.number
             && exchange.getSequence() == session.nextSequence
-        ? session.addExchange(exchange.getCallsList())
+        ? session.addExchange(exchange.getCallsList(), relay)
         : CompletableFuture.completedFuture(createLostSessionReply());
   }
 
@@ -185,16 +227,21 @@ public final class ExchangeServer implements RequestHandler {
         && response.getEarlierBarrierDelaysUs((int) index) >= MIN_PLANNED_MICROS;
   }
 
-  /** The exchanges of one worker since it last had to repeat its calls. */
+  /** The exchanges of one worker or relay since it last had to repeat its calls. */
   private final class Session {
     private final long clientId;
     private final long number;
+    private final boolean isRelay;
     private final Queue<CompletableFuture<Reply>> heldExchanges = new ArrayDeque<>();
     private final Queue<Answer> answers = new ArrayDeque<>();
 
     /** Empty unless the leader has accepted the last heartbeat. */
     private String workerId = "";
 
+    /** The relay of the worker's last exchange. */
+    private @Nullable Session relay;
+
+    private boolean isRelayCheckScheduled;
     private Duration maxDelay = Duration.ZERO;
     private long nextSequence;
     private long sweptSequence;
@@ -203,15 +250,21 @@ public final class ExchangeServer implements RequestHandler {
     private boolean isQueued;
     private boolean closed;
 
-    Session(long clientId, long number) {
+    Session(long clientId, long number, boolean isRelay) {
+      this.isRelay = isRelay;
       this.clientId = clientId;
       this.number = number;
     }
 
     /** Checkpoint reports go first, so that no other call delays a commit. */
-    CompletableFuture<Reply> addExchange(List<ExchangeCall> calls) {
+    CompletableFuture<Reply> addExchange(List<ExchangeCall> calls, @Nullable Session via) {
       nextSequence++;
-      maxDelay = host.getMaxCallDelay();
+      relay = via;
+      maxDelay = isRelay ? MAX_RELAY_ANSWER_DELAY : host.getMaxCallDelay();
+      if (isRelay && !isRelayCheckScheduled) {
+        isRelayCheckScheduled = true;
+        scheduleRelayCheck(0);
+      }
       if (!workerId.isEmpty()) {
         host.recordExchange(workerId);
       }
@@ -226,7 +279,10 @@ public final class ExchangeServer implements RequestHandler {
       }
       for (ExchangeCall call : calls) {
         if (!ExchangeRules.isCheckpointReport(call.getRequest())) {
-          startCall(call, hasCheckpointReport && call.getRequest().hasReportSinkTasks());
+          startCall(
+              call,
+              call.getRequest().hasBlobHeartbeat()
+                  || (hasCheckpointReport && call.getRequest().hasReportSinkTasks()));
         }
       }
       if (isReplyDue || heldExchanges.size() > ExchangeRules.MAX_HELD_COUNT) {
@@ -235,11 +291,33 @@ public final class ExchangeServer implements RequestHandler {
       return exchange;
     }
 
+    /** The silence of a relay is not that of its workers. */
+    private void scheduleRelayCheck(int silentCheckCount) {
+      long sequence = nextSequence;
+      loop.schedule(
+          RELAY_CHECK_INTERVAL,
+          () -> {
+            if (nextSequence > sequence) {
+              scheduleRelayCheck(0);
+            } else if (silentCheckCount < MAX_EXCUSED_CHECK_COUNT) {
+              sessionsByClientId.values().stream()
+                  .filter(session -> equals(session.relay) && !session.workerId.isEmpty())
+                  .forEach(session -> host.recordExchange(session.workerId));
+              scheduleRelayCheck(silentCheckCount + 1);
+            } else {
+              isRelayCheckScheduled = false;
+            }
+          });
+    }
+
     private void startCall(ExchangeCall call, boolean mayDelayAnswer) {
       Request request = call.getRequest();
       CompletableFuture<Reply> answer;
       try {
-        answer = handler.handleRequest(request, Unpooled.EMPTY_BUFFER);
+        answer =
+            isRelay
+                ? routeRequest(request, Unpooled.EMPTY_BUFFER, this)
+                : handler.handleRequest(request, Unpooled.EMPTY_BUFFER);
       } catch (RuntimeException failure) {
         answer = CompletableFuture.failedFuture(failure);
       }
@@ -329,9 +407,12 @@ public final class ExchangeServer implements RequestHandler {
     }
 
     private Response takeAnswers() {
-      Response.Builder response = Response.newBuilder();
+      Response.Builder response =
+          Response.newBuilder().setRelayId(host.chooseRelay(Long.hashCode(clientId)));
       ExchangeResponse.Builder exchange =
-          ExchangeResponse.newBuilder().setMaxCallDelayMs((int) maxDelay.toMillis());
+          ExchangeResponse.newBuilder()
+              .setReceivedCount(nextSequence)
+              .setMaxCallDelayMs((int) maxDelay.toMillis());
       long byteCount = 0;
       while (!answers.isEmpty() && byteCount < ExchangeRules.MAX_MESSAGE_BYTES) {
         Answer answer = answers.remove();

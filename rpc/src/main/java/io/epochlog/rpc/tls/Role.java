@@ -48,7 +48,7 @@ public enum Role {
           VERIFY_RESTORE ->
           this == WRITER;
       case ACCESS_RUN, SYNC_RUNS -> this == WORKER;
-      case RAFT -> this == COORDINATOR;
+      case RAFT, RELAY -> this == COORDINATOR;
       case EXCHANGE -> this == WORKER;
       case BLOB_HEARTBEAT -> this == BLOB;
       case POLL_ASSIGNMENTS, REPORT_SPLITS, PING_LEADER, REPORT_SINK_TASKS, POLL_COMMIT_TASK ->
