@@ -9,6 +9,23 @@ import java.time.Instant;
  * one clock loses nothing.
  */
 public interface ExpiryContext {
+  /** The context outside a sink task, under which nothing expires. */
+  ExpiryContext NONE =
+      new ExpiryContext() {
+        @Override
+        public Instant getCoordinatorTime() {
+          return Instant.EPOCH;
+        }
+
+        @Override
+        public Instant getCommittedTime() {
+          return Instant.EPOCH;
+        }
+
+        @Override
+        public void recordUntimelyRows(long expiredRowCount, long futureRowCount) {}
+      };
+
   /** Returns the coordinator's time as of its last response. */
   Instant getCoordinatorTime();
 

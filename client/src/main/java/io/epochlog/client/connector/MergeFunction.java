@@ -42,7 +42,10 @@ public enum MergeFunction {
    * Is null in every partial aggregate. After each merge, the sink computes it as {@link
    * Aggregation.MergedColumn#statistic} says. The column's type is float64.
    */
-  DERIVED;
+  DERIVED,
+
+  /** Appends a text. No query has it; a sink with windows merges its stored buckets with it. */
+  APPEND;
 
   /** Returns whether the column identifies the group. */
   public boolean isKey() {

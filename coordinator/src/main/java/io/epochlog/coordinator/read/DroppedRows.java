@@ -3,6 +3,7 @@ package io.epochlog.coordinator.read;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.term.DeadLetterTotal;
 import io.epochlog.core.runtime.EventLoop;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.LogTime;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskResponse;
@@ -36,10 +37,13 @@ final class DroppedRows {
 
   /** Creates a response that has the present time of {@code log}. */
   ReportSinkTaskResponse.Builder createResponse(LogState log) {
+    long barrierMillis =
+        log.getHistory().findLastRecord().map(CheckpointRecord::getDueAtMs).orElse(0L);
     return ReportSinkTaskResponse.newBuilder()
         .setLogTime(
             LogTime.newBuilder()
                 .setTimeMs(loop.getWallTimeMillis())
+                .setBarrierTimeMs(barrierMillis)
                 .setHeadEpoch(log.getCommittedEpoch().value()));
   }
 }

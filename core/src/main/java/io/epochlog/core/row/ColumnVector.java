@@ -241,7 +241,7 @@ public final class ColumnVector {
   }
 
   /** Copies rows to {@code targetRow}. The source may be this vector if rows move downwards. */
-  void copyRows(ColumnVector source, int sourceRow, int targetRow, int rowCount) {
+  public void copyRows(ColumnVector source, int sourceRow, int targetRow, int rowCount) {
     for (int vectorIndex = 0; vectorIndex < vectors.length; vectorIndex++) {
       System.arraycopy(
           source.vectors[vectorIndex], sourceRow, vectors[vectorIndex], targetRow, rowCount);

@@ -85,6 +85,7 @@ public final class TableDefinition {
       case COUNT, SUM -> new SumColumn(type);
       case MIN -> new ValueColumn(type, ValueColumn.Choice.LEAST);
       case MAX -> new ValueColumn(type, ValueColumn.Choice.GREATEST);
+      case APPEND -> throw new IllegalArgumentException("no query has the function APPEND");
       case LAST, ORDERED -> new ValueColumn(type, ValueColumn.Choice.LAST_VALUE);
       case DERIVED -> new CombinedColumn.Derived();
     };

@@ -11,9 +11,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link ExpiryContext} of a sink task. The log stores no time. But only one checkpoint is open
- * at once, so the barrier of the second epoch after a {@link LogTime}'s head is later than its
- * time.
+ * The {@link ExpiryContext} of a sink task. It learns the barrier times of head epochs only, so
+ * behind a backlog the committed time advances in steps of the lag.
  */
 final class TaskExpiry implements ExpiryContext {
   private final DeadLetterCounter expiredRows;
@@ -35,8 +34,8 @@ final class TaskExpiry implements ExpiryContext {
     if (pendingTime == null) {
       pendingTime = time;
     } else if (committed != null
-        && Collections.min(committed.getEpochsList()) >= pendingTime.getHeadEpoch() + 2) {
-      committedTime = Instant.ofEpochMilli(pendingTime.getTimeMs());
+        && Collections.min(committed.getEpochsList()) >= pendingTime.getHeadEpoch()) {
+      committedTime = Instant.ofEpochMilli(pendingTime.getBarrierTimeMs());
       pendingTime = time;
     }
   }

@@ -15,6 +15,7 @@ import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.dialect.PublicCatalog;
 import io.epochlog.connector.sql.dialect.ShardReader;
+import io.epochlog.connector.sql.window.WindowDialect;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -64,6 +65,11 @@ record PostgresShardReader(PostgresOptions options) implements ShardReader {
   @Override
   public ShardReader createReader(ConnectorOptions sinkOptions) {
     return new PostgresShardReader(options.withLogin(sinkOptions));
+  }
+
+  @Override
+  public WindowDialect getWindowDialect() {
+    return new PostgresWindows();
   }
 
   @Override

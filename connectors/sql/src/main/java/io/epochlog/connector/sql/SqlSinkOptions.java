@@ -9,6 +9,8 @@ import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.Statistic;
+import io.epochlog.connector.sql.window.ExpiryRule;
+import io.epochlog.connector.sql.window.WindowLayout;
 import io.epochlog.core.schema.Schema;
 import java.util.Arrays;
 import java.util.List;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The options that every SQL sink takes.
  *
+ * @param schema that of the table's rows, which with windows is not the query's
  * @param aggregation not null exactly in mode increment, which a grouped query also has
  * @param isGrouped whether {@code aggregation} is that of a query
  * @param hasFilter whether the sink's query has WHERE
@@ -45,13 +48,18 @@ public record SqlSinkOptions(
     KeyOrderOptions keyOrder,
     boolean verifiesWrites,
     boolean combinesRows,
-    int shardCount) {
+    int shardCount,
+    Optional<ExpiryRule> expiryRule) {
   private static final long DEFAULT_BUFFER_BYTES = 4 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
 
-  /** Reads the options and validates them against {@code schema}. */
-  public static SqlSinkOptions parse(ConnectorOptions options, Schema schema, int shardCount) {
-    Optional<Aggregation> grouping = options.findAggregation();
+  /** Reads the options and validates them against {@code inputSchema}. */
+  public static SqlSinkOptions parse(ConnectorOptions options, Schema inputSchema, int shardCount) {
+    Optional<ExpiryRule> rule = ExpiryRule.parse(options, inputSchema);
+    Optional<WindowLayout> windows = rule.flatMap(ExpiryRule::windows);
+    Schema schema = windows.map(WindowLayout::storedSchema).orElse(inputSchema);
+    Optional<Aggregation> grouping =
+        windows.map(WindowLayout::storedAggregation).or(options::findAggregation);
     WriteMode mode =
         options.getEnum("mode", grouping.isPresent() ? WriteMode.INCREMENT : WriteMode.APPEND);
     SqlSinkOptions parsed =
@@ -70,7 +78,8 @@ public record SqlSinkOptions(
             KeyOrderOptions.parse(options, schema),
             options.getBoolean("verify_writes", true),
             options.getBoolean("combine", true),
-            shardCount);
+            shardCount,
+            rule);
     parsed.validateOptions();
     return parsed;
   }

@@ -8,6 +8,7 @@ import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.dialect.ShardReader;
+import io.epochlog.connector.sql.window.WindowDialect;
 import io.epochlog.core.storage.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,6 +57,11 @@ record SqliteShardReader(List<Path> files) implements ShardReader {
   }
 
   /** SQLite resolves symbolic links in the name of a file. */
+  @Override
+  public WindowDialect getWindowDialect() {
+    return new SqliteWindows();
+  }
+
   @Override
   public String identifyDatabase(Connection connection) throws SQLException {
     return Statements.queryRows(connection, "PRAGMA database_list", row -> row.getString("file"))

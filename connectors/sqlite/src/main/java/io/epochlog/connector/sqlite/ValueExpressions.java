@@ -33,6 +33,7 @@ record ValueExpressions(
       case MAX -> buildChoice(column, column, ">");
       case LAST ->
           "coalesce(iif(%s > 0, %s, NULL), %s)".formatted(getSign(), value, getStoredValue(column));
+      case APPEND -> "coalesce(%s, '') || %s".formatted(getStoredValue(column), value);
       case ORDERED -> buildOrderedValue(column);
       case DERIVED ->
           options.findStatistic(column.bufferIndex()).orElseThrow().listStateIndexes().stream()

@@ -44,6 +44,11 @@ final class CommitScript {
   /** Replaces the progress entry of {@code vnode}, which thereby advances by {@code rowCount}. */
   record EntryUpdate(int vnode, String nextEntry, long rowCount) {}
 
+  /** Plans the writes of a commit without rows, whose groups are locked and have been read. */
+  interface KeyPlanning {
+    void planWrites(List<Group> groups, CommitPart part, SharedState shared) throws SinkException;
+  }
+
   private interface Planning {
     void planWrites(SharedState shared) throws SinkException;
   }
@@ -178,6 +183,21 @@ final class CommitScript {
     page.getResult().forEach(entry -> planner.addGroup(ByteString.copyFrom(entry.getKey())));
     // After a conflict, a later commit finds the keys again.
     tryCommit(planner, planner::planReleases, List.of());
+  }
+
+  RowLayout getLayout() {
+    return layout;
+  }
+
+  /** Commits writes without rows. Returns false, having changed nothing, after a conflict. */
+  boolean tryCommitKeys(List<ByteString> keys, KeyPlanning planning)
+      throws SinkException, IOException {
+    PartPlanner planner = new PartPlanner(client, options, layout, null, List.of());
+    keys.forEach(planner::addGroup);
+    return tryCommit(
+        planner,
+        state -> planning.planWrites(planner.listGroups(), planner.getPart(), state),
+        List.of());
   }
 
   /** Frees the lock and the server's memory after a failure. */

@@ -231,6 +231,10 @@ final class CountLayouts {
     for (TargetRecord target :
         writer.readInput(client).map(JobRecord::getTargetsList).orElse(List.of())) {
       ConnectorSpec sink = target.getSpec().getConnector();
+      if (sink.getQuery().getGrouping().getWindowsCount() > 0) {
+        // Its counts are in its buckets.
+        continue;
+      }
       locations.addAll(
           listLocations(
               keySpace,

@@ -18,6 +18,7 @@ enum Script {
   CLAIM("common.lua", "claim.lua"),
   CLEAR("clear.lua"),
   MERGE_UPDATES("merge-updates.lua"),
+  HORIZON("horizon.lua"),
   TIMELINE("timeline.lua"),
   LOCK("common.lua", "lock.lua"),
   UNLOCK("common.lua", "unlock.lua"),
@@ -33,8 +34,14 @@ enum Script {
   @SuppressWarnings("deprecation") // The server identifies a script by its SHA-1 digest.
   Script(String... resourceNames) {
     // Without this flag, a server without free memory refuses the whole script before it starts.
-    StringBuilder text =
-        new StringBuilder(name().equals("UNLOCK") ? "#!lua flags=allow-oom\n" : "#!lua\n");
+    String header = name().equals("UNLOCK") ? "#!lua flags=allow-oom\n" : "#!lua\n";
+    source = header + readSource(resourceNames).replaceAll("(?m)^ *(--.*\n)?", "");
+    digest = Hashing.sha1().hashString(source, UTF_8).toString();
+  }
+
+  /** Returns the concatenation of Lua files. */
+  static String readSource(String... resourceNames) {
+    StringBuilder text = new StringBuilder();
     for (String name : resourceNames) {
       try {
         text.append(Resources.toString(Resources.getResource(Script.class, name), UTF_8));
@@ -42,8 +49,7 @@ enum Script {
         throw new UncheckedIOException(e);
       }
     }
-    source = text.toString().replaceAll("(?m)^ *(--.*\n)?", "");
-    digest = Hashing.sha1().hashString(source, UTF_8).toString();
+    return text.toString();
   }
 
   Object runScript(Jedis client, List<byte[]> keys, List<byte[]> arguments) {

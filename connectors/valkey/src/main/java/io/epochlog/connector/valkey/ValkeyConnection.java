@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.ExpiryContext;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkConnection;
@@ -87,6 +88,8 @@ final class ValkeyConnection implements SinkConnection {
       new UpdateBeforeFilter<>(Change.CODEC, MIN_PART_HEAP_BYTES, buffer::addChange);
   private Consumer<String> stepListener = _ -> {};
   private @Nullable CommitScript commitScript;
+  private ExpiryContext expiryContext = ExpiryContext.NONE;
+  private @Nullable KeyExpiry expiry;
   private String countsKey;
   private long partLimitBytes = MIN_PART_HEAP_BYTES;
   private int scriptItemCount = FIRST_SCRIPT_ITEM_COUNT;
@@ -140,6 +143,11 @@ final class ValkeyConnection implements SinkConnection {
   }
 
   @Override
+  public void setExpiryContext(ExpiryContext context) {
+    expiryContext = context;
+  }
+
+  @Override
   public List<VnodeProgress> claimVnodes(List<VnodeProgress> initial) throws SinkException {
     ServerAddress address = options.shards().get(claim.shardIndex());
     stepListener.accept("connecting to " + address);
@@ -148,6 +156,7 @@ final class ValkeyConnection implements SinkConnection {
           ServerChecks.identifyPrimary(client, address);
           List<VnodeProgress> starts =
               claim.ownershipContext().isPresent() ? acquireKeySpace(client, initial) : initial;
+          prepareExpiry(client);
           stepListener.accept("writing its progress to " + address);
           for (List<VnodeProgress> part : Lists.partition(starts, FIRST_SCRIPT_ITEM_COUNT)) {
             List<String> arguments =
@@ -235,7 +244,11 @@ final class ValkeyConnection implements SinkConnection {
   public List<VnodeProgress> readClaimedProgress() throws SinkException {
     List<VnodeProgress> stored =
         session.runCall(client -> readProgress(client, progressKey, claim.vnodes()));
-    return stored.equals(progress) && !hasOtherPrimary() ? stored : List.of();
+    if (!stored.equals(progress) || hasOtherPrimary()) {
+      return List.of();
+    }
+    sweepKeys(/* isForced= */ true);
+    return stored;
   }
 
   @Override
@@ -272,12 +285,14 @@ final class ValkeyConnection implements SinkConnection {
 
   @Override
   public void writeRows(RowBatch rows) throws SinkException {
-    addChanges(rows.getRowCount(), row -> encoder.encodeRow(rows, row));
+    RowBatch stored = expiry == null ? rows : expiry.convertRows(rows);
+    addChanges(stored.getRowCount(), row -> encoder.encodeRow(stored, row));
   }
 
   @Override
   public boolean writeChanges(ChangeBatch changes) throws SinkException {
-    addChanges(changes.getRows().getRowCount(), row -> encoder.encodeChange(changes, row));
+    ChangeBatch stored = expiry == null ? changes : expiry.convertChanges(changes);
+    addChanges(stored.getRows().getRowCount(), row -> encoder.encodeChange(stored, row));
     return true;
   }
 
@@ -311,6 +326,10 @@ final class ValkeyConnection implements SinkConnection {
           buffer.clearChanges();
           return true;
         });
+    if (expiry != null) {
+      expiry.reportCounts();
+      sweepKeys(/* isForced= */ false);
+    }
   }
 
   @Override
@@ -355,6 +374,27 @@ final class ValkeyConnection implements SinkConnection {
     }
     countsKey = CountLayouts.registerLayouts(client, options, claim);
     return succession.limitStart(client, initial, hasProgress);
+  }
+
+  private void prepareExpiry(Jedis client) throws SinkException, IOException {
+    if (options.expiryRule().isPresent()) {
+      expiry = new KeyExpiry(options, options.expiryRule().get(), expiryContext);
+      boolean isNew =
+          !client.hexists(progressKey, SEQUENCE_SUM_FIELD)
+              && !ServerChecks.hasKeys(client, options.keySpace(), stepListener);
+      expiry.prepareKeySpace(client, claim, isNew);
+    }
+  }
+
+  private void sweepKeys(boolean isForced) throws SinkException {
+    session.runCall(
+        client -> {
+          if (expiry != null) {
+            String statesKey = filter == null ? null : filter.getStatesKey();
+            expiry.sweepKeys(client, requireNonNull(commitScript), statesKey, isForced);
+          }
+          return true;
+        });
   }
 
   private void addChanges(int rowCount, IntFunction<Change> changeByRow) throws SinkException {

@@ -5,6 +5,8 @@ import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.client.connector.SecretVariable;
 import io.epochlog.connector.sql.KeyOrderOptions;
+import io.epochlog.connector.sql.window.ExpiryRule;
+import io.epochlog.connector.sql.window.WindowLayout;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.schema.Schema;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.stream.IntStream;
 /**
  * The options of a Valkey sink.
  *
+ * @param schema that of the hashes, which with windows is not the query's
  * @param aggregation absent in mode upsert
  * @param hasLockingWorkers whether the feature level excludes workers of release 0.5.0, which know
  *     neither {@link KeyLock} nor the compact {@link KeyList}
@@ -31,24 +34,29 @@ record ValkeyOptions(
     Optional<SecretVariable> passwordVariable,
     Optional<Path> caFile,
     int maxConnections,
-    boolean hasLockingWorkers) {
+    boolean hasLockingWorkers,
+    Optional<ExpiryRule> expiryRule) {
   /** A Lua call takes fewer than 8,000 arguments, of which HSET needs two for each field. */
   private static final int MAX_COLUMN_COUNT = 3900;
 
-  static ValkeyOptions parseOptions(ConnectorOptions options, Schema schema) {
+  static ValkeyOptions parseOptions(ConnectorOptions options, Schema inputSchema) {
+    Optional<ExpiryRule> rule = ExpiryRule.parse(options, inputSchema);
+    Optional<WindowLayout> windows = rule.flatMap(ExpiryRule::windows);
+    Schema schema = windows.map(WindowLayout::storedSchema).orElse(inputSchema);
     Optional<String> mode = options.findString("mode");
     ValkeyOptions parsed =
         new ValkeyOptions(
             schema,
             parseShards(options),
             new KeySpace(options.getString("key_prefix"), schema.key().size()),
-            options.findAggregation(),
+            windows.map(WindowLayout::storedAggregation).or(options::findAggregation),
             KeyOrderOptions.parse(options, schema),
             options.findString("user"),
             options.findSecretVariable("password_env"),
             options.findString("ca_file").map(_ -> options.getPath("ca_file")),
             (int) options.getLong("max_connections", 4, 1, 1024),
-            options.getFeatureLevel().isAtLeast(FeatureLevel.V0_6));
+            options.getFeatureLevel().isAtLeast(FeatureLevel.V0_6),
+            rule);
     if (parsed.shards.isEmpty()) {
       throw options.createMissingKeyError("url");
     }

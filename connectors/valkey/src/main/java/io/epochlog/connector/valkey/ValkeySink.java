@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.CombiningRule;
+import io.epochlog.client.connector.GroupReading.StoredGroup;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.KeyOrderCheckingSink;
 import io.epochlog.client.connector.KeyOrderRule;
@@ -16,10 +17,13 @@ import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.ownership.RecordingSink;
 import io.epochlog.client.ownership.RecordingSink.RecordedWriters;
 import io.epochlog.connector.sql.KeyOrderOptions;
+import io.epochlog.connector.sql.window.ExpiryRule;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.JobRecord;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -75,9 +79,27 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
     KeyOrderOptions order = options.keyOrder();
     return Optional.of(
         options.aggregation().isPresent()
-            ? new Aggregation(options.aggregation().get().columns(), /* spansVnodes= */ false)
+            ? new Aggregation(
+                options
+                    .expiryRule()
+                    .map(ExpiryRule::aggregation)
+                    .orElse(options.aggregation().get())
+                    .columns(),
+                /* spansVnodes= */ false)
             : new CombiningRule.Upsert(
                 order.hasVersion() ? OptionalInt.of(order.versionIndex()) : OptionalInt.empty()));
+  }
+
+  @Override
+  public boolean supportsWindows() {
+    return true;
+  }
+
+  @Override
+  public StoredGroup readGroup(int shardIndex, RowBatch key, Optional<Instant> time)
+      throws SinkException {
+    return ValkeySession.runOnce(
+        options, shardIndex, client -> new HashGroupReader(options, client).readGroup(key, time));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochlog.connector.valkey;
 
+import com.google.common.primitives.Bytes;
 import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.core.schema.ColumnType;
 import java.util.OptionalInt;
@@ -23,6 +24,7 @@ interface ValueMerger {
           };
       // DependentFields merges these.
       case ORDERED, DERIVED -> (stored, _) -> stored;
+      case APPEND -> Bytes::concat;
       case LAST, KEY, NULLABLE_KEY -> (_, value) -> value;
     };
   }

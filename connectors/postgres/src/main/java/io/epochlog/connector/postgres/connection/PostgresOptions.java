@@ -7,6 +7,7 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.WriteMode;
+import io.epochlog.connector.sql.window.ExpiringTable;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
 import java.nio.charset.StandardCharsets;
@@ -159,6 +160,12 @@ public record PostgresOptions(
     if (isTooLong(sql.table().name())) {
       throw new InvalidOptionException(
           "table", "the name %s %s; shorten it".formatted(sql.table(), tooLong));
+    }
+    if (sql.expiryRule().isPresent()
+        && isTooLong(sql.table().name() + "_".repeat(ExpiringTable.SUFFIX_LENGTH))) {
+      throw new InvalidOptionException(
+          "table",
+          "the name %s with the suffix _horizon %s; shorten it".formatted(sql.table(), tooLong));
     }
     // A created table adds three metadata columns, and a staging table may add all four.
     int extraColumnCount = RowBuffer.METADATA_SCHEMA.getColumnCount() - 1;

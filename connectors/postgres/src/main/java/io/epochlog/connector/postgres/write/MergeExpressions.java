@@ -82,6 +82,7 @@ public record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boole
             column, ROW_INDEX, hasRetractions && !isMetadata ? " AND NOT " + IS_RETRACTION : "");
       }
       case ORDERED -> buildLastValue(column, buildOrder(column, ""), "");
+      case APPEND -> "string_agg(%s, '')".formatted(name);
       case DERIVED -> "NULL::" + target.getType(column).sqlName();
     };
   }
@@ -165,6 +166,7 @@ public record MergeExpressions(KeyedTarget target, SqlSinkOptions options, boole
           "CASE WHEN coalesce(%1$s > %2$s, %1$s IS NOT NULL) THEN %3$s ELSE %4$s END"
               .formatted(
                   buildOrder(column, source + "."), buildOrder(column, "target."), partial, stored);
+      case APPEND -> "coalesce(%s, '') || %s".formatted(stored, partial);
       case DERIVED -> buildStatistic(column, state -> buildMergedValue(state, source));
     };
   }

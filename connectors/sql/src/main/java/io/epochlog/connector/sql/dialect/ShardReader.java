@@ -6,6 +6,7 @@ import io.epochlog.client.connector.TargetHistory;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
+import io.epochlog.connector.sql.window.WindowDialect;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -31,6 +32,9 @@ public interface ShardReader {
 
   /** Returns a text that is equal for two open connections only if they reach one database. */
   String identifyDatabase(Connection connection) throws SQLException;
+
+  /** Returns the SQL of windows and expiry for this type of database. */
+  WindowDialect getWindowDialect();
 
   /** Returns no column if {@code table} is missing. */
   List<TableColumn> describeTable(Connection connection, TableName table) throws SQLException;

@@ -14,6 +14,7 @@ import io.epochlog.connector.sql.registry.KnownSinks;
 import io.epochlog.connector.sql.registry.TableWriter;
 import io.epochlog.connector.sql.registry.TableWriters;
 import io.epochlog.connector.sql.registry.TargetLocation;
+import io.epochlog.connector.sql.window.ExpiryRule;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.QueryColumn;
 import java.sql.SQLException;
@@ -50,7 +51,12 @@ public final class SumCountCheck {
             .ownershipContext()
             .map(context -> listColumns(new ConnectorOptions(context.sink().getConnector())))
             .orElse(List.of());
-    if (!options.isGrouped() || columns.isEmpty() || location.hasCommittedRows(claim)) {
+    // The counts of windows are in their buckets, whose definition cannot change.
+    boolean hasWindows = options.expiryRule().flatMap(ExpiryRule::windows).isPresent();
+    if (!options.isGrouped()
+        || hasWindows
+        || columns.isEmpty()
+        || location.hasCommittedRows(claim)) {
       return;
     }
     checkOtherJobs(columns);

@@ -11,16 +11,21 @@ import io.epochlog.client.connector.PredecessorSink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.ownership.RecordingSink;
+import io.epochlog.client.ownership.RecordingSink.RecordedWriters;
 import io.epochlog.connector.sql.KeyOrderOptions;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.WriteMode;
 import io.epochlog.connector.sql.dialect.ShardReader;
 import io.epochlog.connector.sql.ownership.TargetInspector;
+import io.epochlog.connector.sql.window.ExpiryRule;
+import io.epochlog.connector.sql.window.TableGroupReader;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.JobRecord;
+import java.time.Instant;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -97,7 +102,21 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
         options.mode() == WriteMode.UPSERT
             ? new CombiningRule.Upsert(
                 order.hasVersion() ? OptionalInt.of(order.versionIndex()) : OptionalInt.empty())
-            : requireNonNull(options.aggregation()));
+            : options
+                .expiryRule()
+                .map(ExpiryRule::aggregation)
+                .orElse(requireNonNull(options.aggregation())));
+  }
+
+  @Override
+  default boolean supportsWindows() {
+    return true;
+  }
+
+  @Override
+  default StoredGroup readGroup(int shardIndex, RowBatch key, Optional<Instant> time)
+      throws SinkException {
+    return new TableGroupReader(getSqlOptions(), getShardReader()).readGroup(shardIndex, key, time);
   }
 
   /** An upsert's table may take two spellings for one key. Merges commute even then. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectionQuota;
 import io.epochlog.client.connector.DeadLetterListener;
+import io.epochlog.client.connector.ExpiryContext;
 import io.epochlog.client.connector.KeyOrderRule;
 import io.epochlog.client.connector.MemoryDemand;
 import io.epochlog.client.connector.ProgressUpdate;
@@ -13,6 +14,7 @@ import io.epochlog.client.connector.SinkConnection;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
+import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.connector.sql.RowBuffer;
 import io.epochlog.connector.sql.SinkFailure;
 import io.epochlog.connector.sql.SinkTables;
@@ -23,12 +25,15 @@ import io.epochlog.connector.sql.dialect.SqlSession;
 import io.epochlog.connector.sql.order.MovedKeys;
 import io.epochlog.connector.sql.ownership.InheritedProgress;
 import io.epochlog.connector.sql.ownership.LaterWriterCheck;
+import io.epochlog.connector.sql.ownership.OtherLog;
 import io.epochlog.connector.sql.ownership.ReplayOrderCheck;
 import io.epochlog.connector.sql.ownership.SumCountCheck;
 import io.epochlog.connector.sql.ownership.TableOwnership;
 import io.epochlog.connector.sql.progress.ProgressStore;
 import io.epochlog.connector.sql.registry.ProgressFence;
 import io.epochlog.connector.sql.registry.TargetLocation;
+import io.epochlog.connector.sql.window.ExpiryRule;
+import io.epochlog.connector.sql.window.TableExpiry;
 import io.epochlog.connector.sql.write.DeadLetterTable;
 import io.epochlog.connector.sql.write.HeldRowTable;
 import io.epochlog.connector.sql.write.TableCatalog;
@@ -82,6 +87,8 @@ public final class SqlSinkConnection implements SinkConnection {
   private @Nullable TargetTable target;
   private @Nullable DeadLetterTable deadLetters;
   private DeadLetterListener deadLetterListener = (_, _) -> {};
+  private ExpiryContext expiryContext = ExpiryContext.NONE;
+  private @Nullable TableExpiry expiry;
   private @Nullable UpdatePairer updatePairer;
   private @Nullable Supplier<KeyOrderRule> keyOrderRules;
 
@@ -117,6 +124,11 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public void setDeadLetterListener(DeadLetterListener listener) {
     deadLetterListener = listener;
+  }
+
+  @Override
+  public void setExpiryContext(ExpiryContext context) {
+    expiryContext = context;
   }
 
   @Override
@@ -249,8 +261,11 @@ public final class SqlSinkConnection implements SinkConnection {
         return List.of();
       }
       session.maintainTables();
+      if (expiry != null) {
+        expiry.sweepTable(/* isForced= */ true);
+      }
       return requireNonNull(progress).readClaimedProgress();
-    } catch (SQLException e) {
+    } catch (SQLException | SinkException e) {
       throw closeAfterError(e);
     }
   }
@@ -269,7 +284,7 @@ public final class SqlSinkConnection implements SinkConnection {
   @Override
   public void writeRows(RowBatch rows) throws SinkException {
     try {
-      buffer.appendRows(rows);
+      buffer.appendRows(expiry == null ? rows : expiry.convertRows(rows));
       if (isBufferFull()) {
         if (!isInTransaction()) {
           beginTransaction(List.of());
@@ -327,8 +342,12 @@ public final class SqlSinkConnection implements SinkConnection {
       if (!isInTransaction()) {
         beginTransaction(List.of());
       }
-      if (requireNonNull(target).writeChanges(new RowBuffer(changes, options.mode()))) {
+      ChangeBatch stored = expiry == null ? changes : expiry.convertChanges(changes);
+      if (requireNonNull(target).writeChanges(new RowBuffer(stored, options.mode()))) {
         return true;
+      }
+      if (expiry != null) {
+        expiry.recordRollback();
       }
       requireNonNull(connection).rollback();
       connection.setAutoCommit(true);
@@ -389,6 +408,15 @@ public final class SqlSinkConnection implements SinkConnection {
         history.map(ProgressStore.History::initialColumnCount).orElse(getSubmittedColumnCount());
     boolean hasCommittedRows = history.isPresent() && history.get().hasCommittedRows();
     catalog.prepareTarget(table, initialColumnCount, hasCommittedRows);
+    if (options.expiryRule().isPresent()) {
+      expiry = new TableExpiry(session, opened, options, table, expiryContext);
+      expiry.prepareTable(
+          catalog,
+          hasCommittedRows,
+          !hasCommittedRows
+              && OwnershipChecks.isRecording(claim)
+              && !requireNonNull(ownership).listOtherLogs().stream().allMatch(OtherLog::hasEnded));
+    }
     TableName deadLetterTable = null;
     if (options.deadLetterTable() != null) {
       deadLetterTable = catalog.resolveName(options.deadLetterTable());
@@ -422,6 +450,7 @@ public final class SqlSinkConnection implements SinkConnection {
     BitSet added =
         claim
             .ownershipContext()
+            .filter(_ -> options.expiryRule().flatMap(ExpiryRule::windows).isEmpty())
             .map(
                 context -> QueryPlans.findAddedValues(context.job(), context.sink().getConnector()))
             .orElseGet(BitSet::new);
@@ -475,6 +504,9 @@ public final class SqlSinkConnection implements SinkConnection {
     session.verifyCommit();
     if (deadLetters != null) {
       deadLetters.reportCommit(deadLetterListener);
+    }
+    if (expiry != null) {
+      expiry.recordCommit();
     }
   }
 

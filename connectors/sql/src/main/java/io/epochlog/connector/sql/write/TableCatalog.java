@@ -89,7 +89,7 @@ public final class TableCatalog {
   }
 
   /** Matches every log column, and the metadata columns that the table has, by name. */
-  List<ColumnMapping> matchColumns(TableName table, List<TableColumn> tableColumns)
+  public List<ColumnMapping> matchColumns(TableName table, List<TableColumn> tableColumns)
       throws SinkException {
     List<ColumnMapping> mappings = matcher.matchColumns(tableColumns);
     for (int index = 0; index < options.schema().getColumnCount(); index++) {

@@ -1,0 +1,175 @@
+package io.epochlog.connector.valkey;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.ExpiryContext;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkException;
+import io.epochlog.connector.sql.window.ExpiryFilter;
+import io.epochlog.connector.sql.window.ExpiryRule;
+import io.epochlog.connector.sql.window.SweepPacer;
+import io.epochlog.connector.sql.window.WindowLayout;
+import io.epochlog.core.row.ColumnVector;
+import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.proto.JobRecord;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Jedis;
+
+/**
+ * Keeps the horizon of one connection's key prefix, and removes what is behind it. The horizon is
+ * stored before anything is dropped or deleted because of it, and a sweep is a commit without rows.
+ */
+final class KeyExpiry {
+  /** Where {@code horizon.lua} finds no horizon, or one with another definition. */
+  private enum Mode {
+    RAISE,
+    CREATE,
+    REPLACE
+  }
+
+  private static final int SWEEP_KEY_COUNT = 256;
+
+  /** A later scan finds the keys beyond this many. */
+  private static final int MAX_DUE_KEY_COUNT = 8192;
+
+  private final ValkeyOptions options;
+  private final ExpiryRule rule;
+  private final ExpiryFilter filter;
+  private final String definition;
+  private final SweepPacer pacer = new SweepPacer();
+  private final Set<ByteString> dueKeys = new LinkedHashSet<>();
+
+  KeyExpiry(ValkeyOptions options, ExpiryRule rule, ExpiryContext context) {
+    this.options = options;
+    this.rule = rule;
+    filter = new ExpiryFilter(rule, context);
+    definition = rule.formatDefinition();
+  }
+
+  /** Returns the name of the hash with the horizon. Applications pass it to the read function. */
+  static String formatHorizonKey(KeySpace keySpace) {
+    return keySpace.formatMetadataKey("horizon", Integer.toString(keySpace.keyColumnCount()));
+  }
+
+  static long readTime(Jedis client) {
+    return Long.parseLong(client.time().getFirst());
+  }
+
+  /**
+   * Stores the horizon and the read function. A sink without progress on a prefix without keys
+   * starts a new horizon, because the stored one belongs to keys that are gone.
+   */
+  void prepareKeySpace(Jedis client, SinkClaim claim, boolean isNew)
+      throws SinkException, IOException {
+    long now = readTime(client);
+    Mode mode = isNew && !hasOtherWriters(client, claim) ? Mode.REPLACE : Mode.CREATE;
+    long horizon = isNew ? filter.computeFirstHorizon(now) : filter.computeNextHorizon(now);
+    if (!tryStoreHorizon(client, mode, horizon, now)) {
+      throw new SinkException(
+          SinkException.Kind.REJECTED,
+          ExpiryRule.describeOtherDefinition("the key prefix " + options.keySpace().prefix()),
+          null);
+    }
+    if (rule.windows().isPresent()) {
+      client.functionLoadReplace(
+          "#!lua name=epochlog_windows\n" + Script.readSource("decimals.lua", "windows.lua"));
+    }
+  }
+
+  /** See {@link ExpiryFilter#convertRows}. */
+  RowBatch convertRows(RowBatch rows) {
+    return recordRows(filter.convertRows(rows));
+  }
+
+  /** A commit can end between two vnodes, so a change keeps its vnode. */
+  ChangeBatch convertChanges(ChangeBatch changes) {
+    ChangeBatch converted = filter.convertChanges(changes, /* mergesVnodes= */ false);
+    recordRows(converted.getRows());
+    return converted;
+  }
+
+  void reportCounts() {
+    filter.reportCounts();
+  }
+
+  /**
+   * Raises the horizon, and removes what has expired for a limited time.
+   *
+   * @param statesKey the hash of a {@link ChangeFilter}
+   */
+  void sweepKeys(Jedis client, CommitScript script, @Nullable String statesKey, boolean isForced)
+      throws SinkException, IOException {
+    if (!pacer.tryStartSweep(isForced)) {
+      return;
+    }
+    long now = readTime(client);
+    if (!tryStoreHorizon(client, Mode.RAISE, filter.computeNextHorizon(now), now)) {
+      throw new SinkException(
+          SinkException.Kind.RETRYABLE,
+          formatHorizonKey(options.keySpace()) + " was deleted or replaced",
+          null);
+    }
+    ExpiryScan scan =
+        new ExpiryScan(client, options, script.getLayout(), statesKey, filter.getHorizon());
+    boolean hasMorePages = true;
+    while ((hasMorePages || !dueKeys.isEmpty()) && pacer.hasTimeLeft()) {
+      // The scan advances in every sweep, however many compactions are requested.
+      if (hasMorePages && dueKeys.size() < MAX_DUE_KEY_COUNT) {
+        hasMorePages = scan.tryScanPage(dueKeys::add);
+      }
+      List<ByteString> keys = dueKeys.stream().limit(SWEEP_KEY_COUNT).toList();
+      KeySweep sweep =
+          new KeySweep(client, rule, script.getLayout(), statesKey, filter.getHorizon());
+      if (!keys.isEmpty() && script.tryCommitKeys(keys, sweep::planWrites)) {
+        keys.forEach(dueKeys::remove);
+      }
+    }
+    pacer.finishSweep(hasMorePages || !dueKeys.isEmpty());
+  }
+
+  private RowBatch recordRows(RowBatch rows) {
+    pacer.recordChanges(rows.getRowCount());
+    if (rule.windows().isPresent()) {
+      ColumnVector oldest = rows.getColumn(rows.getSchema().findColumnIndex(WindowLayout.OLDEST));
+      int[] keyIndexes = rows.getSchema().getKeyIndexes();
+      for (int row = 0; row < rows.getRowCount() && dueKeys.size() < MAX_DUE_KEY_COUNT; row++) {
+        if (oldest.getLong(row) == WindowLayout.COMPACTION_DUE) {
+          dueKeys.add(ByteString.copyFrom(options.keySpace().encodeKey(rows, keyIndexes, row)));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private boolean tryStoreHorizon(Jedis client, Mode mode, long horizon, long now) {
+    Object stored =
+        Script.HORIZON.runScript(
+            client,
+            Script.encodeStrings(List.of(formatHorizonKey(options.keySpace()))),
+            Script.encodeStrings(List.of(definition, Long.toString(horizon), mode.name())));
+    if (stored instanceof byte[] text) {
+      filter.setTimes(Long.parseLong(new String(text, UTF_8)), now);
+    }
+    return stored instanceof byte[];
+  }
+
+  /** Returns whether another sink may still write the prefix, with the stored definition. */
+  private boolean hasOtherWriters(Jedis client, SinkClaim claim) throws IOException, SinkException {
+    if (claim.ownershipContext().isEmpty()) {
+      return false;
+    }
+    List<JobRecord> catalog = claim.ownershipContext().get().catalog().listJobs();
+    return RecordedWriter.readWriters(client, options.keySpace()).stream()
+        .anyMatch(
+            writer ->
+                !writer.record().getSinkId().equals(claim.sinkId().toString())
+                    && !writer.hasEndedIn(catalog)
+                    && !client.hexists(writer.getProgressKey(), KeySpaceOwnership.FENCED_FIELD));
+  }
+}
