@@ -2,6 +2,7 @@ package io.epochlog.cli.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
@@ -44,7 +45,8 @@ final class KeyFilter {
     return true;
   }
 
-  private static Object parseValue(Column column, String text) {
+  /** Returns the value as {@link ColumnVector#getObject} does. */
+  static Object parseValue(Column column, String text) {
     try {
       return switch (column.type().kind()) {
         case BOOLEAN -> {

@@ -24,14 +24,18 @@ import io.epochlog.rpc.proto.TableAdoption;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code epochlog sink}. */
-@Command(name = "sink", description = "Change the sinks of a running job.")
+@Command(name = "sink", description = "Change or read the sinks of a running job.")
 public final class SinkCommand extends AdminCommand {
   @Command(
       name = "pause",
@@ -262,6 +266,41 @@ public final class SinkCommand extends AdminCommand {
       @Parameters(paramLabel = "JOB") String jobName,
       @Parameters(paramLabel = "SINK") String sinkName) {
     createMovedKeyCommands(jobName, sinkName).printMovedKeys(this::printLine);
+  }
+
+  @Command(name = "get", description = "Read one group, with all its windows, from the target.")
+  void printGroup(
+      @Parameters(index = "0", paramLabel = "JOB") String jobName,
+      @Parameters(index = "1", paramLabel = "SINK") String sinkName,
+      @Parameters(
+              index = "2..*",
+              arity = "1..*",
+              paramLabel = "KEY",
+              description = "The value of each column of GROUP BY, in order; \\N for null.")
+          List<String> keyTexts,
+      @Option(
+              names = "--at",
+              paramLabel = "TIME",
+              description = "Such as 2027-01-09T14:00Z. Default: the target's clock.")
+          @Nullable String timeText,
+      @Option(names = "--json", description = "Print one JSON object on one line.") boolean json) {
+    Optional<Instant> time =
+        Optional.ofNullable(timeText)
+            .map(text -> parseOption("--at", text, SinkCommand::parseTime));
+    GroupLookup lookup =
+        queryCluster(
+            admin -> GroupLookup.createForSink(admin, loadConnectors(), jobName, sinkName));
+    GroupLookup.Result result = lookup.readGroup(keyTexts, time);
+    printLine(json ? lookup.formatJson(result) : lookup.formatTable(result));
+  }
+
+  private static Instant parseTime(String text) {
+    try {
+      return OffsetDateTime.parse(text.replace(' ', 'T')).toInstant();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "expected a time with its offset, such as 2027-01-09T14:00Z, but got " + text, e);
+    }
   }
 
   private MovedKeyCommands createMovedKeyCommands(String jobName, String sinkName) {
