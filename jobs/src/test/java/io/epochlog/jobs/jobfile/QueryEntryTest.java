@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.jobs.common.CommandException;
+import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryEntryTest {
   private static final String JOB =
@@ -20,7 +23,7 @@ class QueryEntryTest {
       name: events
       parallelism: 1
       backlog_cap: 1GiB
-      schema: {key: [card], columns: [{name: card, type: string}, {name: amount, type: int64}]}
+      schema: {key: [card], columns: [{name: card, type: string}, {name: amount, type: int64}, {name: at, type: timestamp}]}
       source: {type: external}
       sinks:
         - {name: view, table: view, OPTIONS}
@@ -81,6 +84,61 @@ class QueryEntryTest {
             "query: 'SELECT card FROM log WHERE amount % 2 = 0'",
             "failed_rows: skip, " + FILTER)) {
       assertRefusal(POSTGRES + options, "requires feature level 0.6");
+    }
+  }
+
+  @Test
+  void plansWindowsInAscendingOrderWithNestedResolutions() throws IOException {
+    QueryPlan plan =
+        parsePlan(
+            POSTGRES + GROUPS + ", windows: {time_column: at, sizes: [30d, 5m, 24h, 1h, 1m]}");
+
+    assertThat(plan.getGrouping().getWindowsList())
+        .extracting(window -> window.getName() + "/" + window.getResolutionSeconds())
+        .containsExactly("1m/5", "5m/15", "1h/300", "24h/3600", "30d/86400");
+    assertThat(QueryPlans.listGroupKey(plan)).containsExactly("amount");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          count(*) | windows: {time_column: at, sizes: [30s]} | from 1m to 30d, but got 30s
+          count(*) | windows: {time_column: at, sizes: [31d]} | from 1m to 30d, but got 31d
+          count(*) | windows: {time_column: at, sizes: [1h, 60m]} | 1h and 60m are the same size
+          count(*) | windows: {time_column: at, sizes: []} | expected 1 to 16 sizes
+          count(*) | windows: {time_column: at, size: [1h]} | "sizes"
+          count(*) | windows: {time_column: amount, sizes: [1h]} | expected timestamp or date
+          count(*) | windows: {time_column: when, sizes: [1h]} | unknown time_column
+          last(amount) | windows: {time_column: at, sizes: [1h]} | needs ORDER BY
+          count(*) AS window_end | windows: {time_column: at, sizes: [1h]} | is reserved
+          count(*) | windows: {time_column: at, sizes: [1h]}, expire: {after: 1d} | by themselves
+          count(*) | expire: 30d | expected a map
+          count(*) | expire: {column: card, after: 30d} | expected a timestamp or date
+          max(at) AS newest | expire: {column: newest, after: 30d} | among the group columns
+          count(*) | expire: {column: day} | "expire.after"
+          count(*) | expire: {column: day, after: 1h} | expected at least 86400 s
+          """)
+  void refusesWrongWindowsAndExpiry(String aggregate, String option, String expectedMessage) {
+    assertRefusal(
+        "%squery: \"SELECT card, date_trunc('day', at) AS day, %s FROM log GROUP BY 1, 2\", %s"
+            .formatted(POSTGRES, aggregate, option),
+        expectedMessage);
+  }
+
+  @Test
+  void refusesWindowsAndExpiryWithoutGroupsOrBelowTheirLevel() {
+    String windows = "windows: {time_column: at, sizes: [1h]}";
+    String expiry = "expire: {column: at, after: 1h}";
+    for (String option : List.of(windows, expiry)) {
+      connectors = ConnectorRegistry.load();
+      assertRefusal(POSTGRES + option, "requires a query with GROUP BY");
+      assertRefusal(POSTGRES + FILTER + ", " + option, "requires a query with GROUP BY");
+      connectors = connectors.withFeatureLevel(FeatureLevel.V0_5);
+      assertRefusal(
+          POSTGRES + "query: 'SELECT at, count(*) FROM log GROUP BY 1', " + option,
+          "feature level 0.6");
     }
   }
 

@@ -102,6 +102,11 @@ final class QueryOracle implements AutoCloseable {
                 .formatted(query)));
   }
 
+  /** Returns the session that has the tables. */
+  Connection getConnection() {
+    return connection;
+  }
+
   /** Returns the names of the query's columns, joined for a SELECT. */
   String joinColumnNames(RandomQueries.Query query) throws SQLException {
     try (Statement statement = connection.createStatement()) {
