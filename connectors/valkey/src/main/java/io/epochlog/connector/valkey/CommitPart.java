@@ -183,12 +183,12 @@ final class CommitPart {
           }
         });
     return MessagePack.packValues(
-        reads,
         deletes,
         assignments,
         updatesKey,
         digestUpdate.packChanges(),
-        digestUpdate.hasReplacement());
+        digestUpdate.hasReplacement(),
+        reads);
   }
 
   private static boolean startsWith(List<byte[]> fields, List<byte[]> prefix) {

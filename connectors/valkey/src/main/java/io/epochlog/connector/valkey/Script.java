@@ -11,6 +11,7 @@ import java.util.List;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Transaction;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisNoScriptException;
 
 /** The Lua scripts of the sink. */
@@ -53,11 +54,16 @@ enum Script {
   }
 
   Object runScript(Jedis client, List<byte[]> keys, List<byte[]> arguments) {
-    try {
-      return client.evalsha(digest.getBytes(UTF_8), keys, arguments);
-    } catch (JedisNoScriptException e) {
+    CommandBuffer commands = new CommandBuffer(client, 0);
+    addCall(commands, keys, arguments);
+    Object reply = commands.runCommands().getFirst();
+    if (reply instanceof JedisNoScriptException) {
       return client.eval(source.getBytes(UTF_8), keys, arguments);
     }
+    if (reply instanceof JedisDataException error) {
+      throw error;
+    }
+    return reply;
   }
 
   /**

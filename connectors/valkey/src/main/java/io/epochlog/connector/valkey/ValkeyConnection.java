@@ -57,8 +57,11 @@ final class ValkeyConnection implements SinkConnection {
   /** Bounds the changes that await a pair, and those of a part under the least memory limit. */
   private static final int MIN_PART_HEAP_BYTES = 256 << 10;
 
-  /** A script for this many changes keeps readers waiting for about 10 ms. */
+  /** A transaction of this many changes keeps readers waiting for about 10 ms. */
   private static final int MAX_PART_HEAP_BYTES = 1 << 20;
+
+  /** A script that compares and writes a staged part takes twice as long for each change. */
+  private static final int MAX_STAGED_HEAP_BYTES = MAX_PART_HEAP_BYTES / 2;
 
   /**
    * The buffer and the cache of listed keys take half of the memory limit. The rest is for a batch
@@ -438,7 +441,10 @@ final class ValkeyConnection implements SinkConnection {
       ChangeBuffer.Reader changes = buffer.openReader(next.vnode());
       for (Change change = changes.readChange(); change != null; change = changes.readChange()) {
         // Readers must not see the state between the two rows of an update.
-        if (partBytes >= partLimitBytes
+        if (partBytes
+                >= (repeated == null
+                    ? partLimitBytes
+                    : Math.min(partLimitBytes, MAX_STAGED_HEAP_BYTES))
             && (change.operation() != Operation.UPDATE_AFTER || partBytes >= 2 * partLimitBytes)) {
           if (repeated == null) {
             part.clear();

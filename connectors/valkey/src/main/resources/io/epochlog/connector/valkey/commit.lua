@@ -16,7 +16,7 @@ end
 if mode == 'CHECK_READS' then return COMMITTED end
 
 for _, part in ipairs(parts) do check_permissions(part) end
-if #parts < part_count then check_permissions(unpack_part(ARGV[8])) end
+if #parts < part_count then check_permissions(unpack_part(ARGV[8], true)) end
 if part_count > 1 then
   require_permission('HSET', staging_key, '', '')
   require_permission('UNLINK', staging_key)

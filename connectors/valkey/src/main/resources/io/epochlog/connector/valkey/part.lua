@@ -1,13 +1,14 @@
 -- Checks and applies one part of a commit, in the format of CommitPart.java.
 -- A script that fails keeps its earlier writes, so every check precedes the first write.
 
-local function unpack_part(packed)
+-- The reads come last, and only a comparison needs them.
+local function unpack_part(packed, omits_reads)
   if not packed then
     error(redis.error_reply('FENCED a staged part of a commit was deleted'))
   end
-  local part = {}
-  part.reads, part.deletes, part.assignments, part.updates_key, part.digest_update,
-    part.has_replacement = cmsgpack.unpack(packed)
+  local part, _ = {}, nil
+  _, part.deletes, part.assignments, part.updates_key, part.digest_update, part.has_replacement,
+    part.reads = cmsgpack.unpack_limit(packed, omits_reads and 5 or 6)
   return part
 end
 
