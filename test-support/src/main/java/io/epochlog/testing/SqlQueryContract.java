@@ -8,7 +8,9 @@ import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.rpc.QueryPlans;
+import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryExpression;
+import io.epochlog.rpc.proto.QueryGrouping;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.math.BigInteger;
 import java.sql.Connection;
@@ -162,6 +164,41 @@ public abstract class SqlQueryContract extends SqlGroupingContract {
       driver.claimVnodes();
       assertThat(driver.getConnection().requiresEveryRow()).isTrue();
     }
+  }
+
+  @Test
+  void continuesAMeanOnlyTogetherWithItsState() throws Exception {
+    executeSql(
+        "CREATE TABLE events (id text PRIMARY KEY, mean numeric(6, 2) NOT NULL, _count_old bigint, _sum_old numeric)");
+    executeSql("INSERT INTO events VALUES ('a', 2, 3, 6)");
+    QueryPlan.Builder plan = createPlan("id").setGrouping(QueryGrouping.getDefaultInstance());
+    plan.addColumnsBuilder()
+        .setName("mean")
+        .setAggregate(Aggregate.AVG)
+        .addAllStateIndexes(List.of(2, 3));
+    plan.addColumnsBuilder().setName("_count_mean").setAggregate(Aggregate.COUNT).setHidden(true);
+    plan.addColumnsBuilder().setName("_sum_mean").setAggregate(Aggregate.SUM).setHidden(true);
+    FakeCatalog.FakeJob meanJob =
+        new FakeCatalog()
+            .submitJob(
+                SinkContract.createSchema(
+                    "id string", "mean float64", "_count_mean int64", "_sum_mean int64"),
+                "split");
+    meanJob.addSink(getConnectionOptions().withOption("table", "events").withQuery(plan.build()));
+
+    try (SinkDriver driver = meanJob.createDriver(0)) {
+      SinkContract.assertFailure(SinkException.Kind.REJECTED, driver::claimVnodes)
+          .contains("lacks the columns [_count_mean, _sum_mean]");
+    }
+    executeSql("ALTER TABLE events RENAME COLUMN _count_old TO _count_mean");
+    executeSql("ALTER TABLE events RENAME COLUMN _sum_old TO _sum_mean");
+    try (SinkDriver driver = meanJob.createDriver(0)) {
+      driver.claimVnodes();
+      driver.addRow(0, "a", null, 1, 4).addRow(0, "b", null, 1, 7).commitRows();
+    }
+
+    assertThat(queryColumn("SELECT CAST(mean * 10 AS integer) FROM events ORDER BY id"))
+        .containsExactly("25", "70");
   }
 
   private ConnectorOptions createUpsertOptions() {

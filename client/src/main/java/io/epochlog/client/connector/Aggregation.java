@@ -49,6 +49,13 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
       this(function, Optional.empty(), false, false, -1, Optional.empty());
     }
 
+    /** Returns the indexes of the hidden columns from which this one follows. */
+    public List<Integer> listStateIndexes() {
+      return orderIndex >= 0
+          ? List.of(orderIndex)
+          : statistic.map(Statistic::listStateIndexes).orElse(List.of());
+    }
+
     /** Returns whether the column is in the query's result. */
     public boolean isSelected() {
       return !isInternal && !isHidden;

@@ -67,6 +67,11 @@ final class OutputColumn {
     }
     if (isCount) {
       writeCounts(selected, output);
+    } else if (output.getLongVectorCount() == 0
+        && selected.count == selected.inputCount
+        && !mayHaveNulls
+        && filter == null) {
+      copyAllBytes(values, selected.count, output);
     } else if (output.getLongVectorCount() == 0) {
       copyBytes(values, selected, output);
     } else {
@@ -83,6 +88,17 @@ final class OutputColumn {
     long[] counts = output.getLongVector(0);
     for (int row = 0; row < selected.count; row++) {
       counts[row] = selected.isTrue(row) ? 1 : 0;
+    }
+  }
+
+  private static void copyAllBytes(Values values, int rowCount, ColumnVector output) {
+    int start = values.getStart(0);
+    int byteCount = values.getStart(rowCount) - start;
+    System.arraycopy(values.getData(), start, output.reserveData(0, byteCount), 0, byteCount);
+    int[] inputOffsets = values.vector().getOffsets();
+    int[] offsets = output.getOffsets();
+    for (int row = 1; row <= rowCount; row++) {
+      offsets[row] = inputOffsets[values.firstIndex() + row] - start;
     }
   }
 

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.google.common.hash.Hashing;
 import io.epochlog.client.connector.InvalidOptionException;
 import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.rpc.QueryPlans;
+import io.epochlog.rpc.Schemas;
+import io.epochlog.rpc.proto.ConnectorSpec;
+import io.epochlog.rpc.proto.JobSpec;
 import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.rpc.proto.SinkSpec;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -231,6 +237,45 @@ class QueryPlannerTest {
     assertThat(QueryPlanner.planQuery(sql, SCHEMA, true).getColumnsList())
         .extracting(QueryColumn::getName)
         .containsExactly("card", "count", "sum", "credit", "_row_count", "_count_credit");
+  }
+
+  /** A job file is planned again at each update, and must then equal its stored plan. */
+  @Test
+  void plansAQueryAsRelease05Did() {
+    String sql =
+        "SELECT card, date_trunc('week', paidAt, 'UTC') AS w, date_bin('90 min', paidAt, DATE '2001-01-01') AS b, count(card) AS n, sum(amount) FILTER (WHERE amount NOT BETWEEN -0.0 AND +1.50 OR 1 = 1), last(extra) FROM log WHERE card IN ('a', NULL, 'b') AND '2026-03-31 14:30+02' <= paidAt GROUP BY 1, 2, b";
+
+    assertThat(Hashing.sha256().hashBytes(QueryPlanner.planQuery(sql, SCHEMA, true).toByteArray()))
+        .hasToString("6b33b060b91fa28c9a72cb24c6e6c2afdd44d5fa23b93ad5dad721a678fcaf17");
+  }
+
+  @Test
+  void keepsTheStoredRulesOfATimeZoneAtAnUpdate() {
+    QueryPlan planned = planQuery("SELECT paidAt AT TIME ZONE 'Europe/Berlin' AS t FROM log");
+    QueryPlan.Builder stored = planned.toBuilder();
+    stored.getTimeZonesBuilder(0).setOffsets(100, 0);
+    JobSpec job = JobSpec.newBuilder().setSchema(Schemas.toMessage(SCHEMA)).build();
+
+    assertThat(QueryPlans.continueQuery(job, createSink(stored.build()), createSink(planned)))
+        .contains(createSink(stored.build()));
+  }
+
+  @Test
+  void storesExpressionsUpToTheLimits() throws IOException {
+    String select = "SELECT %s AS v FROM log";
+    QueryPlan plan = planQuery(select.formatted("amount" + " + 1".repeat(79)));
+
+    assertThat(SinkSpec.parseFrom(createSink(plan).toByteArray())).isEqualTo(createSink(plan));
+    assertThatThrownBy(() -> planQuery(select.formatted("amount" + " + 1".repeat(80))))
+        .hasMessageContaining("at most 80 deep");
+    // Each level repeats its operand five times.
+    String nested =
+        "CASE ".repeat(40) + "amount" + " WHEN 1 THEN 2".repeat(5).concat(" END").repeat(40);
+    assertThatThrownBy(() -> planQuery(select.formatted(nested))).hasMessageContaining("too large");
+  }
+
+  private static SinkSpec createSink(QueryPlan plan) {
+    return SinkSpec.newBuilder().setConnector(ConnectorSpec.newBuilder().setQuery(plan)).build();
   }
 
   @Test

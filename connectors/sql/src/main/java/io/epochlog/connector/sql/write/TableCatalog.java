@@ -81,6 +81,7 @@ public final class TableCatalog {
     if (!hasTable(table)) {
       createTableIfMissing(table, buildCreateTargetSql(table));
     }
+    new StateColumnCheck(session, connection, options, table).checkColumns();
     for (int index = 0; index < options.schema().getColumnCount(); index++) {
       if (index >= initialColumnCount || options.isInternal(index)) {
         addColumnIfMissing(table, index);
