@@ -94,6 +94,7 @@ class KafkaKeyOrderModelIT {
   private final List<PostgresServer> shards = new ArrayList<>(List.of(postgres));
   private int partitionCount;
   private int parallelism = 3;
+  private String maxBarrierWait = System.getProperty("maxBarrierWait", "unlimited");
   private long rowCount;
 
   KafkaKeyOrderModelIT() throws Exception {}
@@ -158,6 +159,16 @@ class KafkaKeyOrderModelIT {
       case INCREASE_WITH_UNREAD_RECORDS -> addPartitionsWithUnreadRecords();
     }
     checkTable();
+  }
+
+  /** With no wait, an epoch often omits a writer. */
+  @ParameterizedTest
+  @CsvSource({"8, CUSTOM, 4, 6, INCREASE_WITH_UNREAD_RECORDS"})
+  void tableEqualsTheModelOrTheJobStopsWithLateWriters(
+      long seed, Producer selectedProducer, int oldCount, int newCount, Ending ending)
+      throws Exception {
+    maxBarrierWait = "0ms";
+    tableEqualsTheModelOrTheJobStops(seed, selectedProducer, oldCount, newCount, ending);
   }
 
   /**
@@ -406,6 +417,7 @@ class KafkaKeyOrderModelIT {
         name: %s
         parallelism: %d
         checkpoint_interval: 100ms
+        max_barrier_wait: %s
         backlog_cap: 64MiB
         retention: 1h
         schema: {key: [id], columns: [{name: id, type: int64}, {name: v, type: int64}]}
@@ -415,6 +427,7 @@ class KafkaKeyOrderModelIT {
             .formatted(
                 JOB,
                 parallelism,
+                maxBarrierWait,
                 topic.getServers(),
                 topic.getName(),
                 Joiner.on(", ").withKeyValueSeparator(": ").join(sourceOptions),

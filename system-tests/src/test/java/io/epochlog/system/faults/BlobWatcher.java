@@ -12,13 +12,18 @@ import io.epochlog.core.frame.CorruptDataException;
 import io.epochlog.core.frame.FrameHeader;
 import io.epochlog.core.frame.FrameType;
 import io.epochlog.core.frame.Frames;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.VnodeRanges;
+import io.epochlog.rpc.proto.BlobLocation;
+import io.epochlog.rpc.proto.SegmentRun;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +33,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Learns from the blob files which rows each blob holds, and notices when its last copy is gone.
@@ -36,7 +42,15 @@ final class BlobWatcher {
   /** A listing of several disks is not atomic, so one listing can miss a replica that moves. */
   private static final int ABSENT_SCAN_COUNT = 2;
 
-  private record Block(long epoch, int checksum, BitSet vnodes, Observation.WrittenRow firstRow) {}
+  /** {@code epoch} is the segment's number, which a late segment's epoch exceeds. */
+  private record Block(
+      long epoch,
+      int checksum,
+      BitSet vnodes,
+      Observation.WrittenRow firstRow,
+      Map<Integer, Long> lastIndexesBySplit) {}
+
+  private record Writer(long generation, VnodeRange vnodes) {}
 
   private static final class Contents {
     private final SequencedMap<Block, Long> endOffsets = new LinkedHashMap<>();
@@ -55,6 +69,9 @@ final class BlobWatcher {
   private final Map<String, Long> listedLengths = new HashMap<>();
 
   private long listedEpoch;
+
+  /** Only for a job with late writers: the last segment of each that a listing has shown. */
+  private @Nullable Map<Writer, Long> listedSegmentNumbers;
 
   /** The number of blobs that have ever held each block. */
   private final Multiset<Block> copyCounts = HashMultiset.create();
@@ -82,6 +99,21 @@ final class BlobWatcher {
     listedLengths.clear();
     lengthsByBlobId.forEach((blobId, length) -> listedLengths.put(blobId + ".blob", length));
     listedLengths.forEach((name, length) -> committedLengths.merge(name, length, Math::max));
+  }
+
+  /** Records the same listing for a job in which a saved epoch may lack a writer's segment. */
+  void recordLateWriters(Collection<BlobLocation> locations) {
+    if (listedSegmentNumbers == null) {
+      listedSegmentNumbers = new HashMap<>();
+    }
+    for (BlobLocation blob : locations) {
+      for (SegmentRun run : blob.getSegmentRunsList()) {
+        listedSegmentNumbers.merge(
+            new Writer(blob.getGeneration(), VnodeRanges.fromMessage(blob.getVnodes())),
+            run.getLastSegment(),
+            Math::max);
+      }
+    }
   }
 
   /** Returns the deletions since the previous call. */
@@ -114,6 +146,7 @@ final class BlobWatcher {
   private List<Observation.Deletion> findLostRows(String blobName, Contents deleted) {
     List<Observation.Deletion> deletions = new ArrayList<>();
     Map<Long, BitSet> lostRows = new TreeMap<>();
+    Map<Integer, Long> lostIndexes = new TreeMap<>();
     Block laterBlock = null;
     long committedLength = committedLengths.getOrDefault(blobName, 0L);
     for (Map.Entry<Block, Long> copy : deleted.endOffsets.reversed().entrySet()) {
@@ -121,19 +154,28 @@ final class BlobWatcher {
       Map<Long, BitSet> blockRows = Map.of(block.epoch(), block.vnodes());
       if (copy.getValue() <= committedLength) {
         lostRows.computeIfAbsent(block.epoch(), _ -> new BitSet()).or(block.vnodes());
+        block
+            .lastIndexesBySplit()
+            .forEach((split, index) -> lostIndexes.merge(split, index, Math::max));
       } else if (blobs.entrySet().stream()
           .noneMatch(other -> mayHoldCommittedCopy(other.getKey(), other.getValue(), block))) {
-        deletions.add(new Observation.Deletion(blobName, blockRows, null, block.firstRow()));
+        deletions.add(
+            new Observation.Deletion(
+                blobName, blockRows, null, block.firstRow(), block.lastIndexesBySplit()));
       } else if (laterBlock != null) {
         deletions.add(
             new Observation.Deletion(
-                blobName, blockRows, laterBlock.epoch(), laterBlock.firstRow()));
+                blobName,
+                blockRows,
+                laterBlock.epoch(),
+                laterBlock.firstRow(),
+                block.lastIndexesBySplit()));
       }
       if (copyCounts.count(block) == 1) {
         laterBlock = block;
       }
     }
-    deletions.add(new Observation.Deletion(blobName, lostRows));
+    deletions.add(new Observation.Deletion(blobName, lostRows, null, null, lostIndexes));
     return deletions;
   }
 
@@ -164,7 +206,33 @@ final class BlobWatcher {
   private boolean mayHoldCommittedCopy(String blobName, Contents contents, Block block) {
     Long endOffset = contents.endOffsets.get(block);
     return endOffset != null
-        && (block.epoch() > listedEpoch || endOffset <= listedLengths.getOrDefault(blobName, 0L));
+        && (block.epoch() > findListedSegmentNumber(block)
+            || endOffset <= listedLengths.getOrDefault(blobName, 0L));
+  }
+
+  /**
+   * Returns the segment through which the last listing is complete for the writer of {@code block}.
+   */
+  private long findListedSegmentNumber(Block block) {
+    return listedSegmentNumbers == null
+        ? listedEpoch
+        : listedSegmentNumbers.entrySet().stream()
+            .filter(
+                entry ->
+                    entry.getKey().generation() == block.firstRow().generation()
+                        && entry.getKey().vnodes().contains(block.vnodes().nextSetBit(0)))
+            .mapToLong(Map.Entry::getValue)
+            .max()
+            .orElse(0);
+  }
+
+  private Map<Integer, Long> findLastIndexes() {
+    Map<Integer, Long> indexesBySplit = new TreeMap<>();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      indexesBySplit.merge(
+          (int) rows.getColumn(0).getLong(row), rows.getColumn(1).getLong(row), Math::max);
+    }
+    return indexesBySplit;
   }
 
   private void scanNewFrames(Path file, Contents contents) {
@@ -184,7 +252,8 @@ final class BlobWatcher {
                   tag.segmentNumber(),
                   frame.checksum(),
                   vnodes,
-                  recordRows(tag.generation().value()));
+                  recordRows(tag.generation().value()),
+                  findLastIndexes());
           if (contents.endOffsets.putIfAbsent(block, contents.scannedBytes + frame.getFrameBytes())
               == null) {
             copyCounts.add(block);

@@ -9,6 +9,7 @@ import io.epochlog.core.id.LogId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.proto.BlobLocation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Blobs 1 and 2 hold the same block and nothing else, and a checkpoint names blob 2. */
 class BlobWatcherTest {
@@ -57,6 +60,30 @@ class BlobWatcherTest {
     watcher.recordListing(EPOCH - 1, Map.of());
 
     assertThat(deleteBlob(1)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6, 0", "7, 1"})
+  void countsACopyOfALateWriterOnceAListingHasItsSegment(long lastSegment, int expectedCount)
+      throws IOException {
+    BlobLocation.Builder other = BlobLocation.newBuilder().setGeneration(1);
+    other.getVnodesBuilder().setEnd(1);
+    other.addSegmentRunsBuilder().setLastSegment(lastSegment);
+    watcher.recordListing(EPOCH + 1, Map.of());
+    watcher.recordLateWriters(List.of(other.build()));
+
+    assertThat(deleteBlob(1)).hasSize(expectedCount);
+  }
+
+  @Test
+  void namesTheLastRowOfEachSplitInADeletedBlob() throws IOException {
+    listCommittedCopy();
+    Files.delete(getBlobFile(2));
+    watcher.scanDisks();
+
+    assertThat(watcher.scanDisks())
+        .map(Observation.Deletion::lastIndexesBySplit)
+        .containsExactly(Map.of(0, 5L));
   }
 
   @Test

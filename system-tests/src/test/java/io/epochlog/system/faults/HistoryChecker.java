@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,10 @@ final class HistoryChecker {
   private final Map<Promise, String> violations = new EnumMap<>(Promise.class);
   private final Map<Integer, SinkRow> lastRowsByVnode = new HashMap<>();
   private final Map<Integer, SinkRow> lastRowsBySplit = new HashMap<>();
+
+  /** By split and index, the first row of each epoch. */
+  private final Map<Integer, NavigableMap<Long, SinkRow>> epochStartsBySplit = new HashMap<>();
+
   private final @Nullable IntUnaryOperator expectedVnodeMapping;
 
   /**
@@ -55,7 +60,13 @@ final class HistoryChecker {
     if (row.sequence() != index) {
       addViolation(Promise.EXACTLY_ONCE_IN_ORDER, "expected sequence %s, got %s", index, row);
     }
-    checkChain(row, lastRowsBySplit.put(row.split(), row));
+    SinkRow previousOfSplit = lastRowsBySplit.put(row.split(), row);
+    checkChain(row, previousOfSplit);
+    if (previousOfSplit == null || previousOfSplit.epoch() != row.epoch()) {
+      epochStartsBySplit
+          .computeIfAbsent(row.split(), _ -> new TreeMap<>())
+          .put(row.splitIndex(), row);
+    }
     if (!checkpointRowCounts.containsKey(row.epoch())) {
       addViolation(Promise.NO_UNCOMMITTED_ROW, "no checkpoint has the epoch of %s", row);
     }
@@ -186,6 +197,22 @@ final class HistoryChecker {
         && !checkpointRowCounts.containsKey(deletion.requiredEpoch())) {
       return;
     }
+    deletion
+        .lastIndexesBySplit()
+        .forEach(
+            (split, index) ->
+                findEpochStart(split, index)
+                    .filter(row -> getCommitted(laterProgress, row.vnode()).epoch() < row.epoch())
+                    .ifPresent(
+                        row ->
+                            addViolation(
+                                Promise.DELETION_AFTER_COMMIT,
+                                "%s was deleted with row %s of split %s in epoch %s, and the sink was at %s",
+                                deletion.blobName(),
+                                index,
+                                split,
+                                row.epoch(),
+                                getCommitted(laterProgress, row.vnode()))));
     for (Map.Entry<Long, BitSet> entry : deletion.vnodesByEpoch().entrySet()) {
       long epoch = entry.getKey();
       for (int vnode : entry.getValue().stream().toArray()) {
@@ -201,6 +228,17 @@ final class HistoryChecker {
         }
       }
     }
+  }
+
+  /**
+   * Returns the first row of {@code split} in the epoch that has saved {@code index}, if any has.
+   */
+  private Optional<SinkRow> findEpochStart(int split, long index) {
+    return Optional.ofNullable(lastRowsBySplit.get(split))
+        .filter(last -> index <= last.splitIndex())
+        .map(_ -> epochStartsBySplit.get(split))
+        .map(starts -> starts.floorEntry(index))
+        .map(Map.Entry::getValue);
   }
 
   private static Position getCommitted(Observation.@Nullable SinkProgress progress, int vnode) {

@@ -130,6 +130,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void findsTheDeletionOfALateSegmentWhoseNumberTheSinkHasPassed() {
+    Map<Long, BitSet> lateRows = Map.of(1L, BitSet.valueOf(new long[] {1}));
+    history.set(3, new Observation.Deletion("1.blob", lateRows, null, null, Map.of(0, 1L)));
+    assertThat(findViolations()).isEmpty();
+    history.set(3, new Observation.Deletion("1.blob", lateRows, null, null, Map.of(0, 2L)));
+    assertThat(findViolations()).containsExactly(Promise.DELETION_AFTER_COMMIT);
+  }
+
+  @Test
   void findsTheDeletionOfAResentBlockOnlyIfALaterBlockProvesItCommitted() {
     Map<Long, BitSet> resentRows = Map.of(3L, BitSet.valueOf(new long[] {1}));
     history.set(3, new Observation.Deletion("1.blob", resentRows, 5L));

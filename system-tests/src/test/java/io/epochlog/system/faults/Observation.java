@@ -23,19 +23,22 @@ sealed interface Observation {
    * @param requiredEpoch if set, the rows are known to be the committed copy only if it was saved
    * @param requiredRow if set, they are known to be committed only if no later generation replays
    *     it
+   * @param lastIndexesBySplit the last of those rows in each split. A late segment's number is
+   *     below its epoch, so {@code vnodesByEpoch} alone would allow its deletion too early.
    */
   record Deletion(
       String blobName,
       Map<Long, BitSet> vnodesByEpoch,
       @Nullable Long requiredEpoch,
-      @Nullable WrittenRow requiredRow)
+      @Nullable WrittenRow requiredRow,
+      Map<Integer, Long> lastIndexesBySplit)
       implements Observation {
     Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch) {
       this(blobName, vnodesByEpoch, null);
     }
 
     Deletion(String blobName, Map<Long, BitSet> vnodesByEpoch, @Nullable Long requiredEpoch) {
-      this(blobName, vnodesByEpoch, requiredEpoch, null);
+      this(blobName, vnodesByEpoch, requiredEpoch, null, Map.of());
     }
   }
 

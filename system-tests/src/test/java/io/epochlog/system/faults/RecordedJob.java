@@ -177,9 +177,12 @@ final class RecordedJob implements AutoCloseable {
     while (!recorder.isShutdown()) {
       try {
         JobStatus job = recordStatus(recorderAdmin);
+        Map<Long, BlobLocation> blobs = recorderAdmin.listBlobs(job);
         blobWatcher.recordListing(
-            job.getCommittedEpoch(),
-            Maps.transformValues(recorderAdmin.listBlobs(job), BlobLocation::getCommittedLength));
+            job.getCommittedEpoch(), Maps.transformValues(blobs, BlobLocation::getCommittedLength));
+        if (!workload.getMaxBarrierWait().equals("unlimited")) {
+          blobWatcher.recordLateWriters(blobs.values());
+        }
       } catch (RpcException _) {
         // Without a leader nothing is acknowledged.
       }

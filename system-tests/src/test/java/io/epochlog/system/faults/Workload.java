@@ -46,6 +46,14 @@ final class Workload {
     this.addedSinks = addedSinks;
   }
 
+  /** Returns a workload in which many segments are late, even without a fault. */
+  static Workload createWithLateWriters() {
+    Workload workload = new Workload();
+    workload.checkpointInterval = "100ms";
+    workload.maxBarrierWait = "2ms";
+    return workload;
+  }
+
   long getRowsPerSecond() {
     return rowsPerSecond;
   }
