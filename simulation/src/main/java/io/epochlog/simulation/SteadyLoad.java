@@ -46,7 +46,7 @@ final class SteadyLoad implements Observer {
   private final World world;
   private final Administrator admin;
   private final SimulatedJob job;
-  private final boolean hasHotSplit;
+
   private final List<Long> checkpointMillis = new ArrayList<>();
   private final Set<String> unhealthyWorkerIds = new TreeSet<>();
   private final Set<String> unplannedWorkerIds = new TreeSet<>();
@@ -55,11 +55,15 @@ final class SteadyLoad implements Observer {
   private CompletableFuture<?> statusCall = CompletableFuture.completedFuture(null);
   private boolean awaitsEachStatus;
   private long stepCount;
+  private int hotSplitFactor;
+
+  /** The first split's rows by now, less {@code hotSplitFactor} for each step. */
+  private long hotSplitRowOffset;
 
   SteadyLoad(World world, Administrator admin, boolean hasHotSplit) {
     this.world = world;
     this.admin = admin;
-    this.hasHotSplit = hasHotSplit;
+    hotSplitFactor = hasHotSplit ? HOT_SPLIT_FACTOR : 1;
     job = world.getJobs().getFirst();
     job.getSource().setFixedPaddingBytes(ROW_BYTES);
     world.addObserver(this);
@@ -103,6 +107,17 @@ final class SteadyLoad implements Observer {
     awaitsEachStatus = true;
   }
 
+  /** Limits each worker to {@code factor} times an equal share of the even load. */
+  void setWorkerCapacity(double factor) {
+    job.getSource().setMaxRowsPerSecond((int) (factor * WORKER_BYTES_PER_SECOND / ROW_BYTES));
+  }
+
+  /** Gives the first split {@code factor} times the rows of any other from now on. */
+  void setHotSplitFactor(int factor) {
+    hotSplitRowOffset += stepCount * (hotSplitFactor - factor);
+    hotSplitFactor = factor;
+  }
+
   Period runFor(Duration duration) {
     return runUntil(() -> false, duration);
   }
@@ -119,9 +134,11 @@ final class SteadyLoad implements Observer {
         step++) {
       stepCount++;
       for (SplitState split : job.getLog().getSplits().getSplits()) {
-        int rowsPerStep = hasHotSplit && split.getSplitIndex() == 0 ? HOT_SPLIT_FACTOR : 1;
+        boolean isHot = split.getSplitIndex() == 0;
+        int rowsPerStep = isHot ? hotSplitFactor : 1;
+        long savedRowCount = job.getSource().countRowsBefore(split.getOffset());
         long unsavedStepCount =
-            stepCount - 1 - job.getSource().countRowsBefore(split.getOffset()) / rowsPerStep;
+            stepCount - 1 - (savedRowCount - (isHot ? hotSplitRowOffset : 0)) / rowsPerStep;
         maxSaveDelayMillis = Math.max(maxSaveDelayMillis, unsavedStepCount * STEP_MILLIS);
         job.getSource().offerRows(split.getSplitIndex(), rowsPerStep);
       }
@@ -151,6 +168,10 @@ final class SteadyLoad implements Observer {
   /** Returns whether a plan has included a worker that an earlier plan left out. */
   boolean hasRegainedWriters(String nodeId) {
     return replannedWorkerIds.contains(nodeId);
+  }
+
+  long getWriterGeneration() {
+    return job.getLog().getWriters().getGeneration().value();
   }
 
   boolean areSinksCurrent() {

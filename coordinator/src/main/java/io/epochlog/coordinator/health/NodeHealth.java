@@ -21,11 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The health of the workers and blob nodes. Confined to the coordinator thread.
  *
  * <ul>
- *   <li>healthy to degraded: a worker is somewhat slower than its peers, or is much slower and
- *       cannot be spared. Plans give it less work.
- *   <li>healthy or degraded to excluded: a node fails or is much slower than its peers, or a new
- *       process joins running jobs. It gets no work, and is shown as probing while it passes
- *       probes.
+ *   <li>healthy to degraded: a worker is slower than its peers, and cannot be spared. It keeps its
+ *       work.
+ *   <li>healthy or degraded to excluded: a node fails or is slower than its peers, or a new process
+ *       joins running jobs. It gets no work, and is shown as probing while it passes probes.
  *   <li>excluded to degraded: the other workers cannot keep up without a slow one.
  *   <li>degraded or excluded to healthy: it has completed its {@link Probation}.
  * </ul>
@@ -48,22 +47,19 @@ public final class NodeHealth {
   private static final int ROLLBACK_FACTOR =
       (int) (Probation.MAX_DURATION_NANOS / Probation.FIRST_DURATION_NANOS);
 
-  /** Each change of a weight is a rescale, so a reduced weight lasts at least this long. */
+  /** How long a slow worker stays in use after the others could not keep up without it. */
   private static final long DEGRADED_NANOS = Duration.ofSeconds(60).toNanos();
 
+  /** A record's weight for a worker that can work, by which 0.5.0 gives it a full share. */
   private static final int FULL_WEIGHT_PERCENT = 100;
-  private static final int MIN_WEIGHT_PERCENT = 10;
-
-  /** The part of its measured capacity that a slow worker is given. */
-  private static final double TARGET_UTILIZATION = 0.7;
 
   /** A node that is not healthy, or recently was not. */
   private static final class Entry {
     private @Nullable Probation probation;
     private boolean excluded;
 
-    /** For an excluded worker, its weight if it is needed; 0 if it cannot work. */
-    private int weightPercent = FULL_WEIGHT_PERCENT;
+    /** False for an excluded worker that has failed, and is not merely slow. */
+    private boolean canWork = true;
 
     private String evidence = "";
     private String probeEvidence = "";
@@ -149,16 +145,16 @@ public final class NodeHealth {
 
   /** Excludes a node, unless it is excluded already. */
   public void recordFault(String nodeId, String evidence) {
-    excludeNode(nodeId, Probation.BACKOFF_FACTOR, 0, evidence);
+    excludeNode(nodeId, Probation.BACKOFF_FACTOR, /* canWork= */ false, evidence);
   }
 
   /** Excludes a worker that has crashed or has missed a deadline, which costs a rollback. */
   public void recordFailedWorker(String nodeId, String evidence) {
     if (isExcluded(nodeId)) {
-      getEntry(nodeId).weightPercent = 0;
+      getEntry(nodeId).canWork = false;
       recordProbeOutcome(nodeId, ProbeOutcome.FAILED, "");
     }
-    excludeNode(nodeId, ROLLBACK_FACTOR, 0, evidence);
+    excludeNode(nodeId, ROLLBACK_FACTOR, /* canWork= */ false, evidence);
   }
 
   /**
@@ -177,25 +173,12 @@ public final class NodeHealth {
     return true;
   }
 
-  /**
-   * Excludes a worker that is much slower than its peers, or reduces its weight if too many are
-   * excluded.
-   *
-   * @param relativeRate the highest rate that it has reached, as a part of its peers' rate
-   */
-  public void recordSlowWorker(String nodeId, double relativeRate, String evidence) {
+  /** Excludes a worker that is slower than its peers, unless the cluster cannot spare it. */
+  void recordSlowWorker(String nodeId, String evidence) {
     if (countExcludedWorkers() < getMaxExcludedCount() && getNanoTime() >= shortageEndNanos) {
-      excludeNode(nodeId, Probation.BACKOFF_FACTOR, computeWeightPercent(relativeRate), evidence);
-    } else {
-      reduceWeight(nodeId, relativeRate, evidence);
-    }
-  }
-
-  /** Gives less work to a worker that has reached {@code relativeRate} of its peers' rate. */
-  void reduceWeight(String nodeId, double relativeRate, String evidence) {
-    if (isHealthy(nodeId)) {
+      excludeNode(nodeId, Probation.BACKOFF_FACTOR, /* canWork= */ true, evidence);
+    } else if (isHealthy(nodeId)) {
       Entry entry = getEntry(nodeId);
-      entry.weightPercent = computeWeightPercent(relativeRate);
       entry.evidence = evidence;
       degradeWorker(nodeId, entry);
     }
@@ -216,7 +199,7 @@ public final class NodeHealth {
     if (needsWarmUp) {
       Entry entry = getEntry(nodeId);
       entry.excluded = true;
-      entry.weightPercent = 0;
+      entry.canWork = false;
       entry.evidence = "";
       entry.probeEvidence = "";
       entry.probation = new Probation(0, getNanoTime());
@@ -246,7 +229,7 @@ public final class NodeHealth {
       }
       if (isPassingProbes(nodeId)) {
         readmitNode(nodeId, "it passes probes, and the other workers cannot keep up");
-      } else if (entry.weightPercent > 0) {
+      } else if (entry.canWork) {
         entry.evidence += "; the other workers cannot keep up without it";
         degradeWorker(nodeId, entry);
       }
@@ -271,12 +254,6 @@ public final class NodeHealth {
   public boolean isExcluded(String nodeId) {
     Entry entry = entries.get(nodeId);
     return entry != null && entry.excluded;
-  }
-
-  /** Returns a worker's capacity as a part of a healthy one's. */
-  public double getWeight(String nodeId) {
-    Entry entry = entries.get(nodeId);
-    return entry == null || entry.excluded ? 1 : (double) entry.weightPercent / FULL_WEIGHT_PERCENT;
   }
 
   /** Returns whether a node that is not healthy should be probed now. */
@@ -398,7 +375,7 @@ public final class NodeHealth {
                 nodeId,
                 NodeHealthRecord.newBuilder()
                     .setExcluded(entry.excluded)
-                    .setWeightPercent(entry.weightPercent)
+                    .setWeightPercent(entry.canWork ? FULL_WEIGHT_PERCENT : 0)
                     .setEvidence(entry.evidence)
                     .setProbationMs(TimeUnit.NANOSECONDS.toMillis(entry.lastProbationNanos))));
     connectors.addRecords(records);
@@ -414,7 +391,7 @@ public final class NodeHealth {
     entry.evidence = record.getEvidence();
     entry.lastProbationNanos = TimeUnit.MILLISECONDS.toNanos(record.getProbationMs());
     if (entry.excluded || !entry.evidence.isEmpty()) {
-      entry.weightPercent = record.getWeightPercent();
+      entry.canWork = record.getWeightPercent() > 0;
       entry.probation =
           entry.excluded
               ? new Probation(entry.lastProbationNanos, 0)
@@ -446,22 +423,6 @@ public final class NodeHealth {
     return probation != null && probation.hasLastProbeFailed();
   }
 
-  /**
-   * Returns whether other processes take most of a worker's processors, and twice what they take on
-   * its peers. That may be harmless, so it only lends weight to other evidence.
-   */
-  boolean hasCpuContention(String nodeId) {
-    int percent = foreignCpuPercents.getOrDefault(nodeId, 0);
-    return percent >= CONTENDED_CPU_PERCENT
-        && percent
-            >= 2
-                * Quantiles.findUpperValue(
-                    upWorkerIds.stream()
-                        .filter(id -> !id.equals(nodeId))
-                        .mapToLong(id -> foreignCpuPercents.getOrDefault(id, 0)))
-        && upWorkerIds.size() > 1;
-  }
-
   /** Returns whether most workers compete with other processes, as on one overloaded machine. */
   boolean areMostWorkersContended() {
     return Quantiles.findMedian(
@@ -481,11 +442,11 @@ public final class NodeHealth {
     return Quantiles.findUpperValue(diskNanos.values().stream().mapToLong(Long::longValue));
   }
 
-  private void excludeNode(String nodeId, int backoffFactor, int weightPercent, String evidence) {
+  private void excludeNode(String nodeId, int backoffFactor, boolean canWork, String evidence) {
     Entry entry = getEntry(nodeId);
     if (!entry.excluded) {
       entry.excluded = true;
-      entry.weightPercent = weightPercent;
+      entry.canWork = canWork;
       entry.evidence = evidence;
       entry.lastProbationNanos = Probation.extendDuration(entry.lastProbationNanos, backoffFactor);
       entry.probation = new Probation(entry.lastProbationNanos, getNanoTime());
@@ -496,9 +457,7 @@ public final class NodeHealth {
   private void degradeWorker(String nodeId, Entry entry) {
     entry.excluded = false;
     entry.probation = new Probation(0, getNanoTime() + DEGRADED_NANOS);
-    recordChange(
-        "%s is degraded and gets %d%% of a worker's share: %s"
-            .formatted(nodeId, entry.weightPercent, entry.evidence));
+    recordChange(nodeId + " is degraded and keeps its work: " + entry.evidence);
   }
 
   private void readmitNode(String nodeId, String reason) {
@@ -533,11 +492,5 @@ public final class NodeHealth {
   private int getMaxExcludedCount() {
     return Math.min(
         upWorkerIds.size() - 1, Math.max(1, upWorkerIds.size() / WORKERS_PER_EXCLUSION));
-  }
-
-  private static int computeWeightPercent(double relativeRate) {
-    return Math.max(
-        MIN_WEIGHT_PERCENT,
-        (int) (Math.min(1, relativeRate) * TARGET_UTILIZATION * FULL_WEIGHT_PERCENT));
   }
 }

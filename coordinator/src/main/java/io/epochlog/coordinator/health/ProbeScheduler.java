@@ -158,10 +158,7 @@ public final class ProbeScheduler {
     List<String> peerIds =
         listHealthyWorkerIds().stream().filter(id -> !failedBaselineNanos.containsKey(id)).toList();
     long limitMicros =
-        peerIds.isEmpty()
-            ? SEVERE_EXCESS_MICROS
-            : (MARGIN_MICROS + BASELINE_FACTOR * baselineMicros)
-                / (health.hasCpuContention(nodeId) ? 2 : 1);
+        peerIds.isEmpty() ? SEVERE_EXCESS_MICROS : MARGIN_MICROS + BASELINE_FACTOR * baselineMicros;
 
     long slowestMicros = streamRounds(result).max().orElse(0);
     boolean severe = slowestMicros > limitMicros + SEVERE_EXCESS_MICROS;

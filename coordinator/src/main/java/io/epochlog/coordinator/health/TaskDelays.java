@@ -48,7 +48,6 @@ public final class TaskDelays {
         >= CONFIRMATION_NANOS) {
       health.recordSlowWorker(
           nodeId,
-          SlownessScores.LATE_WORKER_RATE,
           "its tasks wait %d ms for a processor, against %d ms on its peers"
               .formatted(delayMillis, peerMillis));
     }

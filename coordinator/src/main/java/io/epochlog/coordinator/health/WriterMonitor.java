@@ -54,6 +54,12 @@ public final class WriterMonitor {
   private long lastBlockedNanos;
   private long epochNanos;
   private long peerDelayNanos;
+
+  /**
+   * The longest report of the recent checkpoints, which counts a tenth less with each further one.
+   */
+  private long recentDelayNanos;
+
   private int consecutiveMissCount;
 
   /** Creates a monitor whose deadlines are at most {@code maxPhaseDuration}. */
@@ -90,6 +96,10 @@ public final class WriterMonitor {
       return;
     }
     consecutiveMissCount = 0;
+    recentDelayNanos =
+        samples.values().stream()
+            .mapToLong(WriterSample::delayNanos)
+            .reduce(recentDelayNanos / 10 * 9, Math::max);
     // A generation's first segment also waits for new blobs, connections and source readers.
     if (checkpointCount > 1) {
       judgeCheckpoint(List.copyOf(samples.values()));
@@ -190,6 +200,8 @@ public final class WriterMonitor {
         Longs.max(
             MIN_DEADLINE_NANOS + SlownessScores.SYNCS_PER_SEGMENT * health.estimateDiskNanos(),
             lastReportNanos + MIN_REPORT_GAP_NANOS,
+            // On slow links, a barrier and a report may each wait a round trip for an exchange.
+            2 * Math.min(peerDelayNanos, recentDelayNanos),
             3 * peerDelayNanos - MIN_DEADLINE_NANOS);
     long dataNanos = missingIds.stream().mapToLong(this::findDataDelayNanos).min().orElse(0);
     long otherNanos = 2 * dataNanos + health.getLeaderDelay().estimateReportDelayNanos();
@@ -208,19 +220,12 @@ public final class WriterMonitor {
         .forEach(this::applyFinding);
   }
 
-  /** A slow worker first gets less work, and is excluded if that does not help. */
   private void applyFinding(SlownessScores.Finding finding) {
     String nodeId = finding.sample().nodeId();
-    if (finding.severity() != SlownessScores.Severity.OVERLOADED
-        && health.hasAlternativeTo(nodeId)
+    if (health.hasAlternativeTo(nodeId)
         && !attributeToData(nodeId, finding.sample().delayNanos())) {
       rememberVerdict(nodeId);
-      if (finding.severity() == SlownessScores.Severity.VERY_SLOW
-          || (finding.severity() == SlownessScores.Severity.SLOW && !health.isHealthy(nodeId))) {
-        health.recordSlowWorker(nodeId, finding.relativeRate(), finding.evidence());
-      } else {
-        health.reduceWeight(nodeId, finding.relativeRate(), finding.evidence());
-      }
+      health.recordSlowWorker(nodeId, finding.evidence());
     }
   }
 

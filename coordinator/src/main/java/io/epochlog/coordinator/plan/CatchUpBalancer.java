@@ -208,10 +208,7 @@ public final class CatchUpBalancer {
                 .allMatch(
                     sinkTask -> sinkTask.remainingRows() == 0 || sinkTask.rowsPerSecond() > 0);
         boolean sharesProcessors = own.size() >= countProcessors(index);
-        speeds[index] =
-            isMeasured
-                ? workerSpeeds.getSpeed(worker.identity(), medianSpeed * worker.weight())
-                : 0;
+        speeds[index] = isMeasured ? workerSpeeds.getSpeed(worker.identity(), medianSpeed) : 0;
         for (MeasuredSinkTask sinkTask : own) {
           double speed =
               sharesProcessors || sinkTask.remainingRows() == 0

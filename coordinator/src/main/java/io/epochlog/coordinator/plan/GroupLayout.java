@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 /**
  * A writer plan that is being changed. It counts in <em>units</em>, the vnode ranges of the splits,
  * and names workers by their index. A worker's <em>utilization</em> is its load divided by its
- * weight.
+ * speed.
  */
 final class GroupLayout {
   /** A group with the units from {@code start} to {@code end}. Actors beyond the units are idle. */
@@ -71,7 +71,7 @@ final class GroupLayout {
   private static final double MIN_GAIN = 0.03;
 
   private final double[] loadBefore;
-  private final double[] weights;
+  private final double[] speeds;
   private final double[] workerLoads;
   private final double meanUtilization;
   private final NavigableMap<Integer, Group> groupsByStart = new TreeMap<>();
@@ -81,13 +81,13 @@ final class GroupLayout {
    * Creates an empty layout.
    *
    * @param loadBefore for each unit and for the end, the sum of the preceding units' loads
-   * @param weights one for each worker
+   * @param speeds one for each worker
    */
-  GroupLayout(double[] loadBefore, double[] weights) {
+  GroupLayout(double[] loadBefore, double[] speeds) {
     this.loadBefore = loadBefore;
-    this.weights = weights;
-    workerLoads = new double[weights.length];
-    meanUtilization = loadBefore[loadBefore.length - 1] / Arrays.stream(weights).sum();
+    this.speeds = speeds;
+    workerLoads = new double[speeds.length];
+    meanUtilization = loadBefore[loadBefore.length - 1] / Arrays.stream(speeds).sum();
   }
 
   /** Adds a group that continues unless a later step changes it. */
@@ -110,7 +110,7 @@ final class GroupLayout {
   }
 
   double findMaxUtilization() {
-    return IntStream.range(0, weights.length).mapToDouble(this::getUtilization).max().orElseThrow();
+    return IntStream.range(0, speeds.length).mapToDouble(this::getUtilization).max().orElseThrow();
   }
 
   /** Divides the groups that have {@link #NO_WORKER} among the least utilized workers. */
@@ -148,7 +148,7 @@ final class GroupLayout {
           double utilization =
               absorbed.workerIndex() == worker
                   ? 0
-                  : (workerLoads[worker] + getLoad(absorbed)) / weights[worker];
+                  : (workerLoads[worker] + getLoad(absorbed)) / speeds[worker];
           if (utilization < bestUtilization) {
             best = absorbing.joinNeighbor(absorbed);
             bestUtilization = utilization;
@@ -184,7 +184,7 @@ final class GroupLayout {
     if (receivers.isEmpty()) {
       return;
     }
-    for (int moveCount = 0; moveCount < weights.length / MIN_GROUP_FRACTION; moveCount++) {
+    for (int moveCount = 0; moveCount < speeds.length / MIN_GROUP_FRACTION; moveCount++) {
       int receiver = Collections.min(receivers, createUtilizationOrder());
       List<Group> candidates =
           groupsByStart.values().stream()
@@ -269,19 +269,19 @@ final class GroupLayout {
 
   /** Returns the load that brings one of the two to the mean, within the limits of a move. */
   private double computeMovedLoad(int donor, int receiver) {
-    double excess = workerLoads[donor] - meanUtilization * weights[donor];
-    double shortage = meanUtilization * weights[receiver] - workerLoads[receiver];
+    double excess = workerLoads[donor] - meanUtilization * speeds[donor];
+    double shortage = meanUtilization * speeds[receiver] - workerLoads[receiver];
     double equalizingLoad =
         (getUtilization(donor) - getUtilization(receiver))
-            / (1 / weights[donor] + 1 / weights[receiver]);
+            / (1 / speeds[donor] + 1 / speeds[receiver]);
     return Math.min(
         equalizingLoad, Math.max(MIN_GROUP_FRACTION * meanUtilization, Math.min(excess, shortage)));
   }
 
   private boolean isGain(Group part, int receiver) {
     double minGain = MIN_GAIN * meanUtilization;
-    return getLoad(part) / weights[part.workerIndex()] > minGain
-        && (workerLoads[receiver] + getLoad(part)) / weights[receiver]
+    return getLoad(part) / speeds[part.workerIndex()] > minGain
+        && (workerLoads[receiver] + getLoad(part)) / speeds[receiver]
             < getUtilization(part.workerIndex()) - minGain;
   }
 
@@ -303,29 +303,29 @@ final class GroupLayout {
             Math.min(group.actorCount(), group.countUnits()));
     List<Integer> receivers = new ArrayList<>();
     double load = getLoad(group);
-    double weight = 0;
+    double speed = 0;
     for (int worker :
-        IntStream.range(0, weights.length).boxed().sorted(createUtilizationOrder()).toList()) {
-      double utilization = (load + workerLoads[worker]) / (weight + weights[worker]);
+        IntStream.range(0, speeds.length).boxed().sorted(createUtilizationOrder()).toList()) {
+      double utilization = (load + workerLoads[worker]) / (speed + speeds[worker]);
       boolean getsTooLittle =
           workerLoads[worker] > 0
-              && utilization * weights[worker] - workerLoads[worker] < minLoad / 2;
+              && utilization * speeds[worker] - workerLoads[worker] < minLoad / 2;
       if (receivers.size() == maxCount || (getsTooLittle && !receivers.isEmpty())) {
         break;
       }
       receivers.add(worker);
       load += workerLoads[worker];
-      weight += weights[worker];
+      speed += speeds[worker];
     }
     Collections.sort(receivers);
-    double utilization = load / weight;
+    double utilization = load / speed;
     int[] boundaries =
         RangeBalancer.divideUnits(
             loadBefore,
             group.start(),
             group.end(),
             receivers.stream()
-                .mapToDouble(worker -> utilization * weights[worker] - workerLoads[worker])
+                .mapToDouble(worker -> utilization * speeds[worker] - workerLoads[worker])
                 .toArray());
     replaceGroup(
         group,
@@ -425,10 +425,10 @@ final class GroupLayout {
     }
   }
 
-  /** Among idle workers, those with the full weight come first. */
+  /** Among idle workers, those with the highest speed come first. */
   private Comparator<Integer> createUtilizationOrder() {
     return Comparator.<Integer>comparingDouble(this::getUtilization)
-        .thenComparingDouble(worker -> -weights[worker])
+        .thenComparingDouble(worker -> -speeds[worker])
         .thenComparingInt(worker -> worker);
   }
 
@@ -437,7 +437,7 @@ final class GroupLayout {
   }
 
   private double getUtilization(int workerIndex) {
-    return workerLoads[workerIndex] / weights[workerIndex];
+    return workerLoads[workerIndex] / speeds[workerIndex];
   }
 
   private double getLoad(Group group) {

@@ -30,8 +30,11 @@ public record Overload(Set<String> nodeIds, Map<String, Double> speeds) {
   /** A move restarts a group, which takes a part of this. */
   private static final double MIN_GAIN_SECONDS = 2;
 
-  /** A worker that is behind alone keeps this part of its capacity busy, so that it catches up. */
-  private static final double TARGET_UTILIZATION = 0.8;
+  /**
+   * A worker that is behind with more than this part of the highest rate is not slower. One hot
+   * split has such a rate, and would otherwise be passed from worker to worker.
+   */
+  private static final double MAX_SLOW_SPEED = 2.0 / 3;
 
   private static final double MIN_SPEED = 0.05;
 
@@ -63,7 +66,7 @@ public record Overload(Set<String> nodeIds, Map<String, Double> speeds) {
       }
       double speed = input.rowsPerSecond() / typicalRate;
       speeds.put(
-          input.nodeId(), Math.max(MIN_SPEED, areMostBehind ? speed : TARGET_UTILIZATION * speed));
+          input.nodeId(), Math.max(MIN_SPEED, areMostBehind || speed < MAX_SLOW_SPEED ? speed : 1));
     }
     return nodeIds.isEmpty() ? NONE : new Overload(nodeIds, speeds);
   }

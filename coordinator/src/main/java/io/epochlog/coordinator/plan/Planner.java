@@ -165,8 +165,7 @@ public final class Planner {
     return new GroupLayout(
         loadBefore,
         workers.stream()
-            .mapToDouble(
-                worker -> worker.weight() * overload.getSpeed(worker.identity().getNodeId()))
+            .mapToDouble(worker -> overload.getSpeed(worker.identity().getNodeId()))
             .toArray());
   }
 
@@ -214,9 +213,7 @@ public final class Planner {
   private ActorGroup createGroup(Group group, BitSet actorIds) {
     AvailableWorker worker = workers.get(group.workerIndex());
     ActorGroup.Builder message = ActorGroup.newBuilder().setWorker(worker.identity());
-    if (worker.weight() < 1) {
-      message.setWeight(worker.weight());
-    }
+
     double[] shares = new double[Math.min(group.actorCount(), group.countUnits())];
     Arrays.fill(shares, 1);
     int[] units = RangeBalancer.divideUnits(loadBefore, group.start(), group.end(), shares);

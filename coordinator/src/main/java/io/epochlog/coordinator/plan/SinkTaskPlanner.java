@@ -192,15 +192,15 @@ public final class SinkTaskPlanner {
     List<PlannedSinkTask> candidates = new ArrayList<>(sinkTasks.stream().filter(movable).toList());
     Comparator<PlannedSinkTask> priority =
         Comparator.<PlannedSinkTask>comparingDouble(
-                sinkTask -> workerLoads.getLoad(sinkTask.worker(), 0))
+                sinkTask -> workerLoads.getLoad(sinkTask.worker()))
             .thenComparingLong(PlannedSinkTask::generation);
     for (int refusalCount = 0;
         !candidates.isEmpty() && refusalCount < 4 * MAX_SINK_TASKS_PER_WORKER; ) {
       PlannedSinkTask sinkTask = Collections.max(candidates, priority);
       candidates.remove(sinkTask);
       PlannedSinkTask moved = workerLoads.assignSinkTask(sinkTask);
-      if (workerLoads.getLoad(moved.worker(), loads.getSinkTaskLoad(sinkTask.vnodes()))
-          > MAX_LOAD_AFTER_MOVE * workerLoads.getLoad(sinkTask.worker(), 0)) {
+      if (workerLoads.getLoad(moved.worker()) + loads.getSinkTaskLoad(sinkTask.vnodes())
+          > MAX_LOAD_AFTER_MOVE * workerLoads.getLoad(sinkTask.worker())) {
         refusalCount++;
       } else {
         workerLoads.addSinkTask(sinkTask, -1);
@@ -380,8 +380,7 @@ public final class SinkTaskPlanner {
       duration =
           Math.max(
               duration,
-              Math.max(own.getMax(), own.getSum() / Math.max(1, worker.processorCount()))
-                  / worker.weight());
+              Math.max(own.getMax(), own.getSum() / Math.max(1, worker.processorCount())));
     }
     return duration;
   }
@@ -399,11 +398,10 @@ public final class SinkTaskPlanner {
      */
     WorkerLoads(int sinkTaskCount, VnodeLoads vnodeLoads) {
       this.vnodeLoads = vnodeLoads;
-      double totalWeight = workers.stream().mapToDouble(AvailableWorker::weight).sum();
+
       for (int index = 0; index < workers.size(); index++) {
         indexesByWorker.put(workers.get(index).identity(), index);
-        spareCounts[index] =
-            (int) Math.ceil(sinkTaskCount * workers.get(index).weight() / totalWeight);
+        spareCounts[index] = Math.ceilDiv(sinkTaskCount, workers.size());
       }
     }
 
@@ -413,24 +411,15 @@ public final class SinkTaskPlanner {
       spareCounts[index] -= count;
     }
 
-    /** Returns the load of {@code worker} with {@code extraLoad}, relative to its weight. */
-    double getLoad(WorkerIdentity worker, double extraLoad) {
-      return getLoad(requireNonNull(indexesByWorker.get(worker)), extraLoad);
+    double getLoad(WorkerIdentity worker) {
+      return loads[requireNonNull(indexesByWorker.get(worker))];
     }
 
-    private double getLoad(int index, double extraLoad) {
-      return (loads[index] + extraLoad) / workers.get(index).weight();
-    }
-
-    /**
-     * Returns a successor of {@code sinkTask} on the worker that would then have the least load.
-     */
+    /** Returns a successor of {@code sinkTask} on the worker with the least load. */
     PlannedSinkTask assignSinkTask(PlannedSinkTask sinkTask) {
-      double load = vnodeLoads.getSinkTaskLoad(sinkTask.vnodes());
       int best = 0;
       for (int index = 1; index < loads.length; index++) {
-        if (spareCounts[best] <= 0
-            || (spareCounts[index] > 0 && getLoad(index, load) < getLoad(best, load))) {
+        if (spareCounts[best] <= 0 || (spareCounts[index] > 0 && loads[index] < loads[best])) {
           best = index;
         }
       }

@@ -235,10 +235,7 @@ public final class WorkerRegistry {
   private AvailableWorker describeAvailableWorker(String nodeId) {
     PollAssignmentsRequest poll = requireNonNull(sessions.get(nodeId)).firstPoll;
     return new AvailableWorker(
-        poll.getWorker(),
-        poll.getProcessorCount(),
-        poll.getSinkTaskMemoryBytes(),
-        health.getWeight(nodeId));
+        poll.getWorker(), poll.getProcessorCount(), poll.getSinkTaskMemoryBytes());
   }
 
   /** Returns the workers for a new plan, in node id order. */

@@ -13,10 +13,8 @@ import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -43,8 +41,8 @@ final class GroupPlacement {
   private final VnodeLoadMeter storedBytes;
   private final OverloadDetector overloads;
 
-  /** The weights for which the plan was last balanced. */
-  private final Map<WorkerIdentity, Double> balancedWeights = new HashMap<>();
+  /** The workers for which the plan was last balanced. */
+  private final Set<WorkerIdentity> balancedWorkers = new HashSet<>();
 
   /** The available workers, if they are known to call for no change of the plan. */
   private List<AvailableWorker> checkedWorkers = List.of();
@@ -65,11 +63,7 @@ final class GroupPlacement {
             LOAD_PERIOD,
             vnode -> log.getSaved().getStoredBytes(vnode));
     overloads = new OverloadDetector(term, log, groups);
-    getPlan().getGroupsList().stream()
-        .sorted(Comparator.comparingLong(ActorGroup::getGeneration))
-        .forEach(
-            group ->
-                balancedWeights.put(group.getWorker(), group.hasWeight() ? group.getWeight() : 1));
+    getPlan().getGroupsList().forEach(group -> balancedWorkers.add(group.getWorker()));
   }
 
   /** Measures the load for the next plan. */
@@ -140,12 +134,8 @@ final class GroupPlacement {
     if (!groups.hasLiveGroup()) {
       return planAllGroups();
     }
-    balancedWeights
-        .keySet()
-        .retainAll(
-            listAvailableWorkers().stream()
-                .map(AvailableWorker::identity)
-                .collect(Collectors.toSet()));
+    balancedWorkers.retainAll(
+        listAvailableWorkers().stream().map(AvailableWorker::identity).collect(Collectors.toSet()));
     return describeChanges(
         getPlan().getParallelism(),
         getPlan().getSplitCount(),
@@ -255,21 +245,18 @@ final class GroupPlacement {
     checkedWorkers = listAvailableWorkers();
     overload = Overload.NONE;
     hasGainfulMove = false;
-    balancedWeights.clear();
-    checkedWorkers.forEach(worker -> balancedWeights.put(worker.identity(), worker.weight()));
+    balancedWorkers.clear();
+    checkedWorkers.forEach(worker -> balancedWorkers.add(worker.identity()));
   }
 
-  /** Returns the workers of the plan that are overloaded, or whose weight has fallen. */
+  /** Returns the workers of the plan that are overloaded. */
   private Set<WorkerIdentity> findDonors(List<AvailableWorker> available) {
     return selectWorkers(
         available,
-        worker ->
-            hasGroups(worker)
-                && (worker.weight() < balancedWeights.getOrDefault(worker.identity(), 0.0)
-                    || overload.nodeIds().contains(worker.identity().getNodeId())));
+        worker -> hasGroups(worker) && overload.nodeIds().contains(worker.identity().getNodeId()));
   }
 
-  /** Returns the workers that have gained weight, or that the plan could use in addition. */
+  /** Returns the workers that have joined or returned, or that the plan could use in addition. */
   private Set<WorkerIdentity> findReceivers(List<AvailableWorker> available) {
     int parallelism = log.getSpec().getParallelism();
     boolean canUseMoreWorkers =
@@ -278,11 +265,10 @@ final class GroupPlacement {
     return selectWorkers(
         available,
         worker -> {
-          boolean hasGained =
-              worker.weight() > balancedWeights.getOrDefault(worker.identity(), 0.0);
+          boolean hasJoined = !balancedWorkers.contains(worker.identity());
           return hasGroups(worker)
-              ? hasGained
-              : canUseMoreWorkers && (hasGained || parallelism > getPlan().getParallelism());
+              ? hasJoined
+              : canUseMoreWorkers && (hasJoined || parallelism > getPlan().getParallelism());
         });
   }
 

@@ -121,7 +121,24 @@ final class WriterFailureDetector {
     recordArrival(
         group,
         segment.getNumber(),
-        new Arrival(term.getLoop().getNanoTime(), segment.getStoredBytes(), segment.isSaturated()));
+        new Arrival(
+            term.getLoop().getNanoTime(),
+            segment.getStoredBytes(),
+            segment.isSaturated() || hasUnreadSegment(group, segment)));
+  }
+
+  /**
+   * Returns whether the source of {@code group} has more unread rows than {@code segment} holds.
+   */
+  private static boolean hasUnreadSegment(WriterGroup group, WriterGroup.Segment segment) {
+    Collection<Long> unreadCounts =
+        group.getSession().getLastPoll().getUnreadRowCountsMap().values();
+    return !unreadCounts.isEmpty()
+        && unreadCounts.stream().mapToDouble(Long::doubleValue).sum()
+            > segment.getReports().stream()
+                .flatMap(report -> report.getSegment().getCounts().getRowCountsList().stream())
+                .mapToDouble(Number::doubleValue)
+                .sum();
   }
 
   private void recordArrival(WriterGroup group, long epoch, Arrival arrival) {

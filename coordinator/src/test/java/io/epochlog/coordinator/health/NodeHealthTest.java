@@ -127,9 +127,9 @@ class NodeHealthTest {
   }
 
   @Test
-  void reducesTheWeightOfASlowWorkerOnceAThirdAreExcluded() {
-    health.recordSlowWorker(SUSPECT, 0.5, "slow");
-    health.recordSlowWorker("worker-1", 0.5, "slow");
+  void keepsASlowWorkerInUseOnceAThirdAreExcluded() {
+    health.recordSlowWorker(SUSPECT, "slow");
+    health.recordSlowWorker("worker-1", "slow");
 
     assertThat(fixture.workerIds)
         .map(id -> fixture.describeNode(id).getHealth())
@@ -138,7 +138,7 @@ class NodeHealthTest {
 
   @Test
   void endsTheProbationOfARepeatedFailureWhileTooManyWorkersAreExcluded() {
-    health.recordSlowWorker("worker-1", 0.5, "slow");
+    health.recordSlowWorker("worker-1", "slow");
     List<Long> seconds = new ArrayList<>();
     for (int failure = 0; failure < 2; failure++) {
       health.recordFailedWorker(SUSPECT, "late");
@@ -152,16 +152,13 @@ class NodeHealthTest {
   void continuesFromTheRecordsOfAnEarlierLeader() {
     health.recordFailedWorker("worker-2", "late");
     fixture.measureProbationSeconds("worker-2");
-    health.recordSlowWorker(SUSPECT, 0.5, "slow");
-    health.recordSlowWorker("worker-1", 0.5, "slow");
+    health.recordSlowWorker(SUSPECT, "slow");
+    health.recordSlowWorker("worker-1", "slow");
     HealthFixture next = new HealthFixture(3);
     health.createRecords().values().forEach(next.health::restoreRecord);
 
     assertThat(fixture.workerIds)
-        .allMatch(
-            id ->
-                next.describeNode(id).equals(fixture.describeNode(id))
-                    && next.health.getWeight(id) == health.getWeight(id));
+        .allMatch(id -> next.describeNode(id).equals(fixture.describeNode(id)));
     next.measureProbationSeconds(SUSPECT);
     next.health.recordFailedWorker("worker-2", "late");
     assertThat(next.measureProbationSeconds("worker-2")).isEqualTo(90);

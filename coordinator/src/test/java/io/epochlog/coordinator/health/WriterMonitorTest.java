@@ -60,6 +60,14 @@ class WriterMonitorTest {
         .isEqualTo(expectedMillis);
   }
 
+  @Test
+  void allowsTwiceThePeersDelayIfReportsWereAlreadyThatSlow() {
+    fixture.runCheckpoints(3, id -> createSample(id, 800));
+
+    assertThat(fixture.measureDeadlineMillis(Set.of(SUSPECT), id -> createSample(id, 750)))
+        .isEqualTo(1550);
+  }
+
   @ParameterizedTest
   @CsvSource({"4, false", "8, true"})
   void suspectsTheLeaderForAWhileIfMostWorkersFallSilent(
@@ -135,39 +143,6 @@ class WriterMonitorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 50, true", "5, 12, false", "80, 50, false"})
-  void excludesAWorkerThatIsSometimesLateWhileOnlyItsProcessorIsContended(
-      int peerCpuPercent, long lateMillis, boolean expectedExclusion) {
-    fixture.workerIds.forEach(
-        id -> fixture.health.recordForeignCpuPercent(id, id.equals(SUSPECT) ? 80 : peerCpuPercent));
-    for (int count = 0; count < 2; count++) {
-      fixture.runCheckpoints(3, id -> createSample(id, 12));
-      fixture.runCheckpoints(1, id -> createSample(id, id.equals(SUSPECT) ? lateMillis : 12));
-    }
-
-    assertThat(fixture.health.isExcluded(SUSPECT)).isEqualTo(expectedExclusion);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 1, true", "3, 1, false", "3, 301, true"})
-  void ignoresContentionThatHasRecentlyPassedOverSeveralWorkers(
-      int recoveredCount, int quietSeconds, boolean expectedExclusion) {
-    fixture.workerIds.forEach(id -> fixture.health.recordForeignCpuPercent(id, 5));
-    for (String peerId :
-        fixture.workerIds.stream()
-            .filter(id -> !id.equals(SUSPECT))
-            .limit(recoveredCount)
-            .toList()) {
-      fixture.health.recordForeignCpuPercent(peerId, 80);
-      fixture.runCheckpoints(2, id -> createSample(id, 12));
-      fixture.health.recordForeignCpuPercent(peerId, 5);
-    }
-    fixture.runCheckpoints(quietSeconds, id -> createSample(id, 12));
-
-    excludesAWorkerThatIsSometimesLateWhileOnlyItsProcessorIsContended(5, 50, expectedExclusion);
-  }
-
-  @ParameterizedTest
   @CsvSource({"0, true", "95, false"})
   void allowsTheOnlyWriterWithRowsMoreTimeOnAnOverloadedMachine(
       int foreignCpuPercent, boolean expectedExclusion) {
@@ -233,24 +208,39 @@ class WriterMonitorTest {
   }
 
   @Test
-  void reducesTheWeightOfASlightlySlowWorkerBeforeExcludingIt() {
+  void excludesASlightlySlowWorkerAfterFiveCheckpoints() {
     Function<String, WriterSample> sampler = id -> createSample(id, id.equals(SUSPECT) ? 120 : 20);
-    fixture.runCheckpoints(5, sampler);
-
-    assertThat(fixture.describeNode(SUSPECT).getHealth()).isEqualTo("degraded");
-    assertThat(fixture.health.getWeight(SUSPECT)).isBetween(0.4, 0.6);
     fixture.runCheckpoints(4, sampler);
+    assertThat(fixture.events).isEmpty();
+
+    fixture.runCheckpoints(1, sampler);
     assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
   }
 
   @Test
-  void excludesAWorkerThatReportsOnTimeAndFallsBehindItsInput() {
+  void doesNotBlameAWorkerThatReportsOnTimeAndFallsBehindItsInput() {
     fixture.runCheckpoints(
-        2, id -> id.equals(SUSPECT) ? createSaturatedSample(id, 0.5) : createSample(id, 20));
+        60, id -> id.equals(SUSPECT) ? createSaturatedSample(id, 0.5) : createSample(id, 20));
 
-    assertThat(fixture.describeNode(SUSPECT).getEvidence())
-        .endsWith("falls behind its input at 50% of their rate");
-    assertThat(fixture.health.isExcluded(SUSPECT)).isTrue();
+    assertThat(fixture.events).isEmpty();
+  }
+
+  @Test
+  void doesNotBlameALateWorkerDuringABurstOrWhileItCatchesUpLast() {
+    fixture.runCheckpoints(
+        30,
+        id ->
+            id.equals(SUSPECT)
+                ? new WriterSample(id, 900_000_000, HealthFixture.SEGMENT_BYTES / 4, true)
+                : createSaturatedSample(id, 1));
+    fixture.runCheckpoints(
+        30,
+        id ->
+            id.equals(SUSPECT)
+                ? new WriterSample(id, 900_000_000, 3 * HealthFixture.SEGMENT_BYTES, true)
+                : createSample(id, 20));
+
+    assertThat(fixture.events).isEmpty();
   }
 
   @Test
@@ -299,15 +289,13 @@ class WriterMonitorTest {
   }
 
   @Test
-  void givesASlowWorkerItsMeasuredShareWhenTheOthersCannotKeepUp() {
+  void usesASlowWorkerWhenTheOthersCannotKeepUp() {
     fixture.runCheckpoints(20, id -> createSample(id, 20));
-    fixture.runCheckpoints(
-        2, id -> id.equals(SUSPECT) ? createSaturatedSample(id, 0.5) : createSample(id, 20));
+    fixture.runCheckpoints(2, id -> createSample(id, id.equals(SUSPECT) ? 830 : 20));
     fixture.startGeneration();
     fixture.runCheckpoints(3, id -> createSaturatedSample(id, 0.9));
 
     assertThat(fixture.describeNode(SUSPECT).getHealth()).isEqualTo("degraded");
-    assertThat(fixture.health.getWeight(SUSPECT)).isEqualTo(0.35);
   }
 
   @Test

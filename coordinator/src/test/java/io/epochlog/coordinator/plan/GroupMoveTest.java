@@ -11,6 +11,7 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,6 +28,7 @@ class GroupMoveTest {
   private final long[] loads = LongStream.generate(() -> 1000).limit(VNODE_COUNT).toArray();
   private int splitCount = SPLIT_COUNT;
   private Plan plan = Plan.getDefaultInstance();
+  private final Map<String, Double> speeds = new HashMap<>();
   private long generation;
 
   @Test
@@ -159,9 +161,8 @@ class GroupMoveTest {
         assertThat(plan.getGroupsList()).containsAll(others);
       } else if (!absent.isEmpty() && random.nextBoolean()) {
         WorkerIdentity returning = absent.removeLast().identity();
-        workers.add(
-            new AvailableWorker(
-                returning, 1, 0, random.nextBoolean() ? 1 : random.nextDouble(0.1, 1)));
+        workers.add(new AvailableWorker(returning, 1, 0));
+        speeds.put(returning.getNodeId(), random.nextBoolean() ? 1 : random.nextDouble(0.1, 1));
         rebalanceGroups(plan.getParallelism(), Set.of(), Set.of(returning));
       } else if (random.nextInt(4) == 0) {
         applyChanges(plan.getParallelism(), createPlanner().mergeGroups(plan, 20));
@@ -225,6 +226,6 @@ class GroupMoveTest {
   }
 
   private Planner createPlanner() {
-    return new Planner(workers, "log", splitCount, loads);
+    return new Planner(workers, "log", splitCount, loads, new Overload(Set.of(), speeds));
   }
 }

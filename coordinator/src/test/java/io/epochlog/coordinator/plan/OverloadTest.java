@@ -11,10 +11,10 @@ class OverloadTest {
   void findsAWorkerThatIsBehindAlone() {
     Overload overload =
         detectOverload(
-            createBehind("hot", 1000, 4), createCurrent("a", 500), createCurrent("b", 500));
+            createBehind("hot", 1000, 4), createCurrent("a", 1200), createCurrent("b", 500));
 
     assertThat(overload.nodeIds()).containsExactly("hot");
-    assertThat(overload.getSpeed("hot")).isEqualTo(0.8);
+    assertThat(overload.getSpeed("hot")).isEqualTo(1);
     assertThat(overload.getSpeed("a")).isEqualTo(1);
   }
 

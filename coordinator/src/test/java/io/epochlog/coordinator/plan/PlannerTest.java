@@ -13,6 +13,8 @@ import io.epochlog.rpc.proto.WorkerIdentity;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,18 +23,19 @@ class PlannerTest {
   private static final int VNODE_COUNT = 4096;
 
   @Test
-  void givesADegradedWorkerLoadAndActorsByItsWeight() {
+  void givesASlowWorkerLoadAndActorsByItsSpeed() {
     List<AvailableWorker> workers = new ArrayList<>(createWorkers(3));
-    workers.set(1, new AvailableWorker(workers.get(1).identity(), 1, 0, 0.5));
+    Overload overload = new Overload(Set.of(), Map.of(workers.get(1).identity().getNodeId(), 0.5));
 
-    Plan plan = planAllGroups(new Planner(workers, "log", VNODE_COUNT, new long[VNODE_COUNT]), 100);
+    Plan plan =
+        planAllGroups(
+            new Planner(workers, "log", VNODE_COUNT, new long[VNODE_COUNT], overload), 100);
 
     assertThat(plan.getGroupsList())
-        .filteredOn(ActorGroup::hasWeight)
+        .filteredOn(group -> group.getWorker().equals(workers.get(1).identity()))
         .singleElement()
         .satisfies(
             group -> {
-              assertThat(group.getWorker()).isEqualTo(workers.get(1).identity());
               assertThat(group.getActorsCount()).isEqualTo(20);
               assertThat(PhasePlan.getGroupRange(group).getSize())
                   .isBetween(VNODE_COUNT / 5 - 20, VNODE_COUNT / 5 + 20);

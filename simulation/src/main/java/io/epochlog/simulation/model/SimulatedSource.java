@@ -45,6 +45,7 @@ public final class SimulatedSource {
   private double failureProbability;
   private int maxPaddingBytes = MAX_PADDING_BYTES;
   private int fixedPaddingBytes;
+  private int maxRowsPerSecond = Integer.MAX_VALUE;
   private boolean ended;
 
   SimulatedSource(World world, int splitCount) {
@@ -105,6 +106,11 @@ public final class SimulatedSource {
     this.maxPaddingBytes = maxPaddingBytes;
   }
 
+  /** Limits the rows that each worker can read, as its processor would. */
+  public void setMaxRowsPerSecond(int rowsPerSecond) {
+    maxRowsPerSecond = rowsPerSecond;
+  }
+
   public void setFailureProbability(double probability) {
     failureProbability = probability;
   }
@@ -130,6 +136,7 @@ public final class SimulatedSource {
 
   /** Returns this source for one worker, on which polls fail while {@code isUnreachable}. */
   Source createView(BooleanSupplier isUnreachable) {
+    WorkerRate rate = new WorkerRate();
     return new Source() {
       @Override
       public List<String> discoverSplits() {
@@ -143,7 +150,7 @@ public final class SimulatedSource {
 
       @Override
       public SourceReader createReader(List<Split> splits) {
-        return new Reader(splits.stream().map(Cursor::new).toList(), isUnreachable);
+        return new Reader(splits.stream().map(Cursor::new).toList(), isUnreachable, rate);
       }
     };
   }
@@ -187,12 +194,35 @@ public final class SimulatedSource {
     }
   }
 
+  /** A token bucket for the rows of one worker, which holds those of a second. */
+  private final class WorkerRate {
+    private long lastNanos;
+    private double allowedRowCount;
+
+    boolean tryTakeRow() {
+      long nowNanos = world.getCluster().getNanoTime();
+      allowedRowCount =
+          Math.min(
+              maxRowsPerSecond,
+              allowedRowCount + (double) (nowNanos - lastNanos) / 1e9 * maxRowsPerSecond);
+      lastNanos = nowNanos;
+      if (allowedRowCount < 1 && maxRowsPerSecond < Integer.MAX_VALUE) {
+        return false;
+      }
+      allowedRowCount--;
+      return true;
+    }
+  }
+
   private final class Reader implements SourceReader {
     private final List<Cursor> cursors;
 
     private final BooleanSupplier isUnreachable;
 
-    Reader(List<Cursor> cursors, BooleanSupplier isUnreachable) {
+    private final WorkerRate rate;
+
+    Reader(List<Cursor> cursors, BooleanSupplier isUnreachable, WorkerRate rate) {
+      this.rate = rate;
       this.isUnreachable = isUnreachable;
       this.cursors = cursors;
     }
@@ -206,7 +236,7 @@ public final class SimulatedSource {
       long byteCount = 0;
       for (Cursor cursor : cursors) {
         for (; cursor.hasRows() && rowCount < maxRowCount; rowCount++) {
-          if (rowCount > 0 && byteCount >= maxBytes) {
+          if ((rowCount > 0 && byteCount >= maxBytes) || !rate.tryTakeRow()) {
             break;
           }
           cursor.produceRow(output.getSchema().getColumnCount()).appendTo(output);
@@ -228,11 +258,17 @@ public final class SimulatedSource {
       return offsets;
     }
 
-    /** Like the file source, one that can add splits does not count its rows. */
+    @Override
+    public boolean hasBlockedInput() {
+      return cursors.stream().anyMatch(Cursor::hasRows);
+    }
+
+    /** Like the file source, one that can add splits does not count its rows, unless it is slow. */
     @Override
     public Map<String, Long> getUnreadRowCounts() {
       Map<String, Long> counts = new LinkedHashMap<>();
-      for (Cursor cursor : canAddSplits ? List.<Cursor>of() : cursors) {
+      for (Cursor cursor :
+          canAddSplits && maxRowsPerSecond == Integer.MAX_VALUE ? List.<Cursor>of() : cursors) {
         counts.put(
             cursor.splitId, (long) offeredRowCounts.get(cursor.splitIndex) - cursor.getPosition());
       }
