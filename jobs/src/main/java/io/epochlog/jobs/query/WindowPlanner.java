@@ -32,7 +32,7 @@ public final class WindowPlanner {
 
   /** The columns that the read functions add, and those of the stored row. */
   private static final Set<String> RESERVED_NAMES =
-      Set.of("window_size", "window_start", "window_end", BUCKET_NAME, "_buckets", "_oldest");
+      Set.of("window_size", "window_start", "window_end", BUCKET_NAME, "_buckets", "_sweep_time");
 
   private WindowPlanner() {}
 

@@ -192,7 +192,8 @@ class WindowClockModelIT {
 
   private void checkWindows(ModelSink sink, WindowOracle windows, QueryOracle oracle)
       throws Exception {
-    long oldestStart = now.minus(Duration.ofDays(31)).getEpochSecond() - 10;
+    // An expired bucket may stay for a quarter of the largest window.
+    long oldestStart = now.minus(Duration.ofDays(31).plusHours(180)).getEpochSecond() - 10;
     sink.sweepUntil(
         () ->
             Pattern.compile(",\\[(\\d+)")

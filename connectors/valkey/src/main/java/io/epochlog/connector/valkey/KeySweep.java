@@ -30,7 +30,7 @@ record KeySweep(
   /** Those of the {@link RowLayout}, and the history. */
   static final List<byte[]> WINDOW_FIELDS =
       Script.encodeStrings(
-          List.of(WindowLayout.BUCKETS, WindowLayout.OLDEST, WindowLayout.HISTORY));
+          List.of(WindowLayout.BUCKETS, WindowLayout.SWEEP_TIME, WindowLayout.HISTORY));
 
   private static final Logger LOG = LoggerFactory.getLogger(KeySweep.class);
 
@@ -87,7 +87,7 @@ record KeySweep(
     if (!buckets.isEmpty()) {
       byte[][] values = {
         new byte[0],
-        NumberText.formatInteger(buckets.getOldestStart()),
+        NumberText.formatInteger(buckets.computeSweepTime()),
         buckets.formatText().getBytes(UTF_8)
       };
       part.setFields(group.key, WINDOW_FIELDS, values);

@@ -120,7 +120,7 @@ final class BucketEncoder {
     boolean isDue =
         ThreadLocalRandom.current().nextInt(BUCKETS_PER_COMPACTION) < buckets.getCount();
     output.getColumn(keyIndexes.length + 1).getLongVector(0)[row] =
-        isDue ? WindowLayout.COMPACTION_DUE : buckets.getOldestStart();
+        isDue ? WindowLayout.COMPACTION_DUE : buckets.computeSweepTime();
     output.getOperationCodes()[row] = Operation.INSERT.getCode();
     output.getVnodes()[row] = input.getVnode(inputRow);
     output.getSequences()[row] = input.getSequence(inputRow);

@@ -93,9 +93,14 @@ public final class Buckets {
     return bucketsByStart.size();
   }
 
-  /** Returns the start of the first bucket, which must exist. */
-  public long getOldestStart() {
-    return bucketsByStart.firstKey();
+  /**
+   * Returns the time at whose expiry the row needs a sweep: that of its last bucket, which must
+   * exist, or earlier. A rewrite for each expired bucket would cost more than the bucket's rows, so
+   * the first may stay for a quarter of the largest window.
+   */
+  public long computeSweepTime() {
+    long delay = layout.windows().getLast().size() / 4;
+    return Math.min(bucketsByStart.lastKey(), bucketsByStart.firstKey() + delay);
   }
 
   /** Returns the stored text. */

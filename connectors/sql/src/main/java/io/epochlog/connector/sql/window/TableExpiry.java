@@ -243,7 +243,7 @@ public final class TableExpiry {
                 String.join(", ", rowId),
                 table.name(),
                 condition,
-                WindowLayout.OLDEST,
+                WindowLayout.SWEEP_TIME,
                 COMPACTION_ROW_COUNT,
                 dialect.getLockClause());
     List<CompactedRow> rows =
@@ -260,13 +260,13 @@ public final class TableExpiry {
             .formatted(
                 table.name(),
                 WindowLayout.HISTORY,
-                WindowLayout.OLDEST,
+                WindowLayout.SWEEP_TIME,
                 WindowLayout.BUCKETS,
                 match),
         rows.stream().filter(row -> !row.buckets().isEmpty()).toList(),
         (statement, row) -> {
           statement.setString(1, row.buckets().formatText());
-          statement.setLong(2, row.buckets().getOldestStart());
+          statement.setLong(2, row.buckets().computeSweepTime());
           bindRowId(statement, 3, row);
         });
     return rows.size();
@@ -302,7 +302,7 @@ public final class TableExpiry {
   }
 
   private String getTimeName() {
-    return rule.windows().isPresent() ? WindowLayout.OLDEST : getTimeColumn().getSqlName();
+    return rule.windows().isPresent() ? WindowLayout.SWEEP_TIME : getTimeColumn().getSqlName();
   }
 
   private ColumnMapping getTimeColumn() {

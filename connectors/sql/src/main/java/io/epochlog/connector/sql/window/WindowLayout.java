@@ -29,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * @param windows in ascending order of size
  * @param stateColumns those with an element in a bucket, in order
- * @param storedSchema the group's columns, {@link #BUCKETS} and {@link #OLDEST}
+ * @param storedSchema the group's columns, {@link #BUCKETS} and {@link #SWEEP_TIME}
  */
 public record WindowLayout(
     List<Window> windows,
@@ -43,8 +43,8 @@ public record WindowLayout(
   /** The other buckets. They are separate, so that a commit does not copy them. */
   public static final String HISTORY = "_history";
 
-  /** The start of the oldest bucket, or {@link #COMPACTION_DUE}. */
-  public static final String OLDEST = "_oldest";
+  /** The row is compacted or deleted once this time has expired. See {@link Buckets#computeSweepTime}. */
+  public static final String SWEEP_TIME = "_sweep_time";
 
   /** It is behind every horizon, so the search for expired buckets finds the row. */
   public static final long COMPACTION_DUE = Long.MIN_VALUE;
@@ -66,7 +66,7 @@ public record WindowLayout(
     }
     storedColumns.add(new Column(BUCKETS, ColumnType.STRING));
     merged.add(new MergedColumn(MergeFunction.APPEND));
-    storedColumns.add(new Column(OLDEST, ColumnType.INT64));
+    storedColumns.add(new Column(SWEEP_TIME, ColumnType.INT64));
     merged.add(new MergedColumn(MergeFunction.MIN));
     List<BucketColumn> columns = listColumns(schema, aggregation, ExpiryRule.findRowCount(plan));
     return new WindowLayout(
