@@ -27,6 +27,7 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>examples/*.sh</include>
         <include>examples/*.sql</include>
         <include>examples/*.yaml</include>
         <include>examples/src/main/**</include>

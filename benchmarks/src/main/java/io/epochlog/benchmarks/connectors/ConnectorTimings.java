@@ -53,9 +53,11 @@ public final class ConnectorTimings {
           PostgresSinkTiming.printTimings(arguments[1]);
       case "key-order" -> KeyOrderTiming.printTimings();
       case "sqlite" -> SqliteSinkTiming.printTimings();
-      case "windows postgres", "windows sqlite", "windows valkey" -> WindowTiming.printTimings(arguments[1]);
+      case "windows postgres", "windows sqlite", "windows valkey" ->
+          WindowTiming.printTimings(arguments[1]);
       default -> {
-        System.err.println("Usage: run-connectors file|kafka|postgres [MODE]|sqlite|key-order|windows STORE");
+        System.err.println(
+            "Usage: run-connectors file|kafka|postgres [MODE]|sqlite|key-order|windows STORE");
         System.exit(2);
       }
     }

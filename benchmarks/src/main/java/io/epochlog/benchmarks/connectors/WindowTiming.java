@@ -1,60 +1,62 @@
 package io.epochlog.benchmarks.connectors;
+
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
-import com.google.common.collect.Iterables;
-import redis.clients.jedis.Jedis;
-import io.epochlog.core.schema.ColumnType;
-import java.nio.file.Files;
-import java.time.Instant;
-import io.epochlog.core.schema.Column;
-import io.epochlog.testing.PostgresServer;
+
 import com.google.common.base.Splitter;
-import java.io.IOException;
-import io.epochlog.testing.ValkeyServer;
-import io.epochlog.core.id.SinkId;
-import java.sql.Connection;
-import io.epochlog.core.id.VnodeRange;
-import io.epochlog.jobs.query.WindowPlanner;
-import java.util.List;
-import java.lang.management.ManagementFactory;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.epochlog.client.connector.ChangeBatch;
+import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.ExpiryContext;
+import io.epochlog.client.connector.ProgressUpdate;
+import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.client.connector.SinkConnection;
+import io.epochlog.client.connector.SinkException;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.query.SinkQuery;
-import io.epochlog.client.connector.SinkClaim;
-import com.google.common.io.RecursiveDeleteOption;
-import io.epochlog.core.id.Generation;
+import io.epochlog.connector.sql.Statements;
 import io.epochlog.core.id.Epoch;
-import com.google.common.io.MoreFiles;
-import io.epochlog.client.connector.ProgressUpdate;
-import io.epochlog.client.connector.SinkConnection;
-import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.jobs.query.QueryPlanner;
-import java.util.ArrayList;
-import io.epochlog.core.schema.Schema;
-import java.util.Arrays;
-import io.epochlog.client.connector.ExpiryContext;
-import java.sql.SQLException;
-import java.util.Optional;
-import java.time.temporal.ChronoUnit;
-import java.time.Duration;
-import io.epochlog.client.connector.SinkException;
-import java.util.stream.IntStream;
-import io.epochlog.rpc.proto.QueryWindow;
-import java.nio.file.Path;
-import io.epochlog.rpc.proto.QueryPlan;
-import java.util.SplittableRandom;
-import java.util.UUID;
+import io.epochlog.core.id.Generation;
+import io.epochlog.core.id.SinkId;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
-import io.epochlog.connector.sql.Statements;
-import com.google.common.collect.ContiguousSet;
-import static com.google.common.base.Verify.verify;
+import io.epochlog.core.schema.Column;
+import io.epochlog.core.schema.ColumnType;
+import io.epochlog.core.schema.Schema;
+import io.epochlog.jobs.query.QueryPlanner;
+import io.epochlog.jobs.query.WindowPlanner;
+import io.epochlog.rpc.proto.QueryPlan;
+import io.epochlog.rpc.proto.QueryWindow;
+import io.epochlog.testing.PostgresServer;
+import io.epochlog.testing.ValkeyServer;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Jedis;
 
 /**
- * The target's CPU time for a query with four windows and without any. Each sink has a server of its
- * own, and they get the same combined changes in turns. The coordinator's clock is simulated, so
- * that the run can begin after weeks of rows.
+ * The target's CPU time for a query with four windows and without any. Each sink has a server of
+ * its own, and they get the same combined changes in turns. The coordinator's clock is simulated,
+ * so that the run can begin after weeks of rows.
  */
 final class WindowTiming implements ExpiryContext {
   private static final Schema SCHEMA =
@@ -111,10 +113,12 @@ final class WindowTiming implements ExpiryContext {
         List.of(
             new Workload("new table", 500_000, 0.8, interval, false, 160),
             new Workload("all buckets in use", 50_000, 0.8, interval, true, 160),
-            new Workload("two rows a card and day", 10_000, 0, Duration.ofMinutes(90), false, 640))) {
+            new Workload(
+                "two rows a card and day", 10_000, 0, Duration.ofMinutes(90), false, 640))) {
       for (String aggregates : List.of(NARROW, WIDE)) {
         String title =
-            "%s, %s, %d aggregates".formatted(store, workload.name, aggregates.equals(WIDE) ? 6 : 2);
+            "%s, %s, %d aggregates"
+                .formatted(store, workload.name, aggregates.equals(WIDE) ? 6 : 2);
         if (title.matches(".*(" + System.getenv().getOrDefault("WORKLOAD", "") + ").*")) {
           System.out.println(title);
           new WindowTiming(workload).compareSinks(store, aggregates);
@@ -140,11 +144,13 @@ final class WindowTiming implements ExpiryContext {
 
   private void compareSinks(String store, String aggregates) throws Exception {
     QueryPlan plan =
-        QueryPlanner.planQuery("SELECT card_id, " + aggregates + " FROM log GROUP BY 1", SCHEMA, false);
+        QueryPlanner.planQuery(
+            "SELECT card_id, " + aggregates + " FROM log GROUP BY 1", SCHEMA, false);
     List<QueryWindow> windows = WindowPlanner.planSizes(List.of("5m", "1h", "24h", "30d"));
     try (TimedSink plain = new TimedSink(store, plan, this);
         TimedSink windowed =
-            new TimedSink(store, WindowPlanner.addWindows(plan, SCHEMA, "paid_at", windows), this)) {
+            new TimedSink(
+                store, WindowPlanner.addWindows(plan, SCHEMA, "paid_at", windows), this)) {
       List<TimedSink> sinks = List.of(plain, windowed);
       if (workload.hasFullHistory) {
         writeHistory(sinks);
@@ -175,12 +181,15 @@ final class WindowTiming implements ExpiryContext {
     IntStream.range(1, 12).forEach(index -> ages.add(Duration.ofMinutes(5L * index)));
     IntStream.range(1, 24).forEach(index -> ages.add(Duration.ofHours(index)));
     IntStream.range(1, 30).forEach(index -> ages.add(Duration.ofDays(index)));
-    for (List<Integer> cards : Iterables.partition(ContiguousSet.closedOpen(0, workload.cardCount), 256)) {
+    for (List<Integer> cards :
+        Iterables.partition(ContiguousSet.closedOpen(0, workload.cardCount), 256)) {
       List<Event> events = new ArrayList<>();
       for (int card : cards) {
         ages.forEach(age -> events.add(createEvent(card, now.minus(age))));
       }
-      sinks.getFirst().commitChanges(createRows(cards.stream().map(card -> createEvent(card, now)).toList()));
+      sinks
+          .getFirst()
+          .commitChanges(createRows(cards.stream().map(card -> createEvent(card, now)).toList()));
       sinks.getLast().commitChanges(createRows(events));
     }
   }
@@ -200,7 +209,9 @@ final class WindowTiming implements ExpiryContext {
                     .mapToObj(
                         card ->
                             createEvent(
-                                card, time.minusSeconds(random.nextInt(50) == 0 ? random.nextInt(3600) : 0)))
+                                card,
+                                time.minusSeconds(
+                                    random.nextInt(50) == 0 ? random.nextInt(3600) : 0)))
                     .toList()));
       }
       for (TimedSink sink : sinks) {
@@ -220,7 +231,8 @@ final class WindowTiming implements ExpiryContext {
   }
 
   private Event createEvent(int card, Instant time) {
-    return new Event("card-" + card * 7919L % workload.cardCount, time, random.nextLong(1, 100_000));
+    return new Event(
+        "card-" + card * 7919L % workload.cardCount, time, random.nextLong(1, 100_000));
   }
 
   private static RowBatch createRows(List<Event> events) {
@@ -262,7 +274,8 @@ final class WindowTiming implements ExpiryContext {
         postgres =
             PostgresServer.startNew(
                 "shared_buffers = 1GB", "max_wal_size = 2GB", "autovacuum_naptime = 5s");
-        options = options.withOption("url", postgres.getUrl()).withOption("user", PostgresServer.USER);
+        options =
+            options.withOption("url", postgres.getUrl()).withOption("user", PostgresServer.USER);
       } else if (store.equals("valkey")) {
         valkey = new ValkeyServer("valkey", directory);
         options = options.withOption("url", valkey.getUrl());
@@ -273,7 +286,8 @@ final class WindowTiming implements ExpiryContext {
               .getSinkFactory(store)
               .createSink(options, query.getOutputSchema())
               .createConnection(
-                  new SinkClaim(new SinkId(UUID.randomUUID()), new Generation(1), 0, new VnodeRange(0, 1)));
+                  new SinkClaim(
+                      new SinkId(UUID.randomUUID()), new Generation(1), 0, new VnodeRange(0, 1)));
       connection.setMemoryLimit(16 << 20);
       connection.setExpiryContext(clock);
       connection.claimVnodes(List.of(new VnodeProgress(0, new Epoch(0), 0)));
@@ -283,7 +297,8 @@ final class WindowTiming implements ExpiryContext {
       ChangeBatch changes = new ChangeBatch(query.getOutputSchema());
       query
           .createEvaluator()
-          .evaluateRows(selectColumns(rows), (output, _, _) -> changes.getRows().appendRows(output));
+          .evaluateRows(
+              selectColumns(rows), (output, _, _) -> changes.getRows().appendRows(output));
       sequence++;
       for (int row = 0; row < rows.getRowCount(); row++) {
         changes.setEpoch(row, sequence);
@@ -291,7 +306,9 @@ final class WindowTiming implements ExpiryContext {
       workerNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       verify(connection.writeChanges(changes), "the target has refused a change");
       connection.commitRows(
-          List.of(new ProgressUpdate(sequence - 1, new VnodeProgress(0, new Epoch(sequence), sequence))));
+          List.of(
+              new ProgressUpdate(
+                  sequence - 1, new VnodeProgress(0, new Epoch(sequence), sequence))));
       workerNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       changeCount += rows.getRowCount();
     }
@@ -304,7 +321,9 @@ final class WindowTiming implements ExpiryContext {
 
     Cost measureCost() throws IOException, SQLException {
       return new Cost(
-          (readTargetNanos() - startNanos) / changeCount, workerNanos / changeCount, readStoredBytes());
+          (readTargetNanos() - startNanos) / changeCount,
+          workerNanos / changeCount,
+          readStoredBytes());
     }
 
     @Override
@@ -336,9 +355,11 @@ final class WindowTiming implements ExpiryContext {
       long pid =
           valkey != null
               ? readValkeyInfo(valkey, "process_id")
-              : queryPostgres("SELECT split_part(pg_read_file('postmaster.pid'), E'\\n', 1)::bigint");
+              : queryPostgres(
+                  "SELECT split_part(pg_read_file('postmaster.pid'), E'\\n', 1)::bigint");
       ProcessHandle server = ProcessHandle.of(pid).orElseThrow();
-      List<String> fields = Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/" + pid + "/stat")));
+      List<String> fields =
+          Splitter.on(' ').splitToList(Files.readString(Path.of("/proc/" + pid + "/stat")));
       long tickCount = fields.subList(13, 17).stream().mapToLong(Long::parseLong).sum();
       return Duration.ofMillis(10 * tickCount).toNanos()
           + server

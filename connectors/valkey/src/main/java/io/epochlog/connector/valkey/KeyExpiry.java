@@ -136,7 +136,8 @@ final class KeyExpiry {
   private RowBatch recordRows(RowBatch rows) {
     pacer.recordChanges(rows.getRowCount());
     if (rule.windows().isPresent()) {
-      ColumnVector oldest = rows.getColumn(rows.getSchema().findColumnIndex(WindowLayout.SWEEP_TIME));
+      ColumnVector oldest =
+          rows.getColumn(rows.getSchema().findColumnIndex(WindowLayout.SWEEP_TIME));
       int[] keyIndexes = rows.getSchema().getKeyIndexes();
       for (int row = 0; row < rows.getRowCount() && dueKeys.size() < MAX_DUE_KEY_COUNT; row++) {
         if (oldest.getLong(row) == WindowLayout.COMPACTION_DUE) {

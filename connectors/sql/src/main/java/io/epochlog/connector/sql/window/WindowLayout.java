@@ -43,7 +43,10 @@ public record WindowLayout(
   /** The other buckets. They are separate, so that a commit does not copy them. */
   public static final String HISTORY = "_history";
 
-  /** The row is compacted or deleted once this time has expired. See {@link Buckets#computeSweepTime}. */
+  /**
+   * The row is compacted or deleted once this time has expired. See {@link
+   * Buckets#computeSweepTime}.
+   */
   public static final String SWEEP_TIME = "_sweep_time";
 
   /** It is behind every horizon, so the search for expired buckets finds the row. */
