@@ -1,6 +1,6 @@
 # Review of the tests that changed after release 0.5.0
 
-A model reviewer read every hunk that removes a line from an existing test, checker, invariant or planted fault (`60c50923..ed0c8685`), and ran nothing. The rename of *cut* in `60c50923` was not read. The reviewer wrote the changes in the last row, so those have had no independent review.
+A model reviewer read every hunk that removes a line from an existing test, checker, invariant or planted fault (`60c50923..ed0c8685`), and ran nothing. The rename of *cut* in `60c50923` was not read. The reviewer wrote the changes in the four rows from `QueryModelIT` on, so another model has reviewed those.
 
 | Test, invariant or planted fault | Change | Verdict | Wrong behavior that now passes | Smallest tightening |
 |---|---|---|---|---|
@@ -20,4 +20,7 @@ A model reviewer read every hunk that removes a line from an existing test, chec
 | The other 17 planted faults | They follow moved code, and plant the same faults. | As strict | None | |
 | Valkey's `LargeVnodeTest`, `ServerFaultTest`, `SumCountsTest`, `ScriptCutter` | Run at both levels, and expected failures became assertions. | As strict or stricter | None: `ValkeyModelIT` still requires that connections are closed within commits. | |
 | `CombiningEquivalenceIT`, `KafkaKeyOrderModelIT`, `AvroFastPathTest`, `ScriptedSink`, `OwnershipIT`, `PredecessorRestoreIT`, `DefaultValueTest` | More cases and assertions; the former cases remain. | Stricter | None | |
-| `QueryModelIT`, `ValkeyModelIT`, `SqlGroupingContract`, `SqlKeyOrderContract`, `SinkFailureTest` | Groups that may have `last` use `retractions: trust` in a log with retractions. Four expected failures became tests of a stop. | **Not reviewed** | The models no longer run `retractions: check` on groups that include the key, in such a log. | Run `check` on such a query without `last`. |
+| `QueryModelIT`, `ValkeyModelIT` | Groups that may have `last` use `retractions: trust` in a log with retractions. | **LESS STRICT** in coverage; the comparison of the tables is unchanged | A false stop of `retractions: check` on groups that include the key, also in a sharded Valkey sink | Done: both now run `check` on such groups with sums and statistics. No model runs `last` under `check` in a log with updates; `QueryEvaluationTest` has four such cases. |
+| `SqlGroupingContract` | Two expected failures became a stop, its remedy and the exact result. The one for `last` was deleted. | As strict or stricter | None. The deleted one passed a retraction directly to the sink, which now gets it only under `trust`; the models assert that result. | |
+| `SqlKeyOrderContract` | An expected failure became a stop, and a commit after an acceptance or a barrier. | Stricter | That commit could skip its row, because the table is not read afterwards. | Done: it is read. |
+| `SinkFailureTest.abortsHungCallsAndResumes` | A further step of 2 s and an assertion | Stricter | None: the later assertions are unchanged. | |

@@ -551,13 +551,13 @@ public abstract class SqlKeyOrderContract {
     job.acceptOrder(accepts ? 1 : 0);
     job.barrierEpochs = accepts ? List.of() : List.of(1L);
     job.commitRow(INSERT, "a", 1, 2);
+    assertThat(queryColumn("SELECT version FROM events")).containsExactly("2");
   }
 
   @Test
   void ordersADeleteWithoutAVersionAgainstAnotherSplitOnlyByABarrier() throws Exception {
     Job job = new Job(getConnectionOptions().withOption("version_column", "version"));
     job.commitRow(INSERT, "a", 0, 1);
-
     assertThatExceptionOfType(SinkException.class)
         .isThrownBy(job.getDriver(1, 2).addChange(DELETE, 1, "a", null)::commitRows)
         .withMessageContaining("unordered_rows: by_position");

@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 /** Compares the type, and each row's value or error, of random expressions with PostgreSQL's. */
 class ExpressionFuzzIT {
   private static final int ROW_COUNT = 60;
+  private static final int MAX_EXPONENT = 1000;
   private static final int EXPRESSION_COUNT = Integer.getInteger("queryCount", 1500);
 
   /** The documented limits, beyond which only PostgreSQL has a result. */
@@ -148,13 +149,18 @@ class ExpressionFuzzIT {
       String value = values.get(row);
       String expectedValue = expected.values().get(row);
       if (value.startsWith(QueryOracle.ERROR)
-          ? !expectedValue.equals(QueryOracle.ERROR) && !LIMIT_PATTERN.matcher(value).find()
+          ? !expectedValue.equals(QueryOracle.ERROR) && !exceedsLimit(value, expectedValue)
           : !value.equals(normalizeText(expectedValue, type))) {
         return Optional.of(
             "%s; expected %s for %s".formatted(value, expectedValue, rows.get(row).values()));
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean exceedsLimit(String error, String expectedValue) {
+    return LIMIT_PATTERN.matcher(error).find()
+        || (error.contains("no value of type numeric") && expectedValue.length() > MAX_EXPONENT);
   }
 
   private List<String> evaluateRows(SinkQuery query) throws SinkException {

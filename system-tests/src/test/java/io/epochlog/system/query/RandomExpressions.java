@@ -47,7 +47,7 @@ record RandomExpressions(Random random) {
               "tiny ; tiny ; hour",
               "1 ; 2 ; -1 ; 7 ; 2147483647 ; -2147483648 ; 3::smallint",
               """
-              <int> <op> <int?> ; (<int?> <op> <int>) ; <int> % <int?> ; -(<int>) ; abs(<int>) ; length(<text>)
+              <int> <op> <int> ; ((<int>) <op> <int?>) ; (<int?> <op> (<int>)) ; <int> % tiny ; ((<int>) % <int?>) ; -(<int>) ; abs(<int>) ; length(<text>)
               (<number>)::int ; CAST(<number> AS smallint) ; (<bool>)::int ; (<text>)::int ; (<date> - <date?>)
               coalesce(<int>, <int?>) ; nullif(<int>, <int?>) ; length(<bytes>)
               """),
@@ -56,7 +56,7 @@ record RandomExpressions(Random random) {
               "tiny ; hour ; amount ; price ; price ; wide",
               "3 ; 100.0 ; 0.125 ; -1.50 ; 1e3 ; 3000000000 ; 99999999999999999999 ; '7'::numeric ; 0.00003",
               """
-              <exact> <op> <exact?> ; (<exact?> <op> <exact>) ; (<exact> % <exact?>) ; mod(<exact>, <exact?>) ; <int>
+              <exact> <op> <exact> ; ((<exact>) <op> <exact?>) ; (<exact?> <op> (<exact>)) ; ((<exact>) % <exact?>) ; mod(<exact>, <exact?>) ; <int>
               -(<exact>) ; abs(<exact>) ; round(<exact>, <scale>) ; trunc(<exact>, <scale>) ; (<number>)::numeric
               floor((<number>)::numeric) ; ceil((<exact>)::numeric) ; round((<exact>)::decimal) ; (<number>)::bigint
               (<number>)::numeric(6, 2) ; CAST(<number> AS decimal(38, 10)) ; (<text>)::numeric ; (<text>)::int8
@@ -69,12 +69,12 @@ record RandomExpressions(Random random) {
               "ratio ; score ; score ; tiny ; price ; amount",
               "2 ; 0.1 ; 1e300::float8 ; '1e-30'::real ; 'NaN'::float8 ; '-0'::float8",
               """
-              <number> <op> <number?> ; (<number?> <op> <number>) ; <exact> ; -(<number>) ; abs(<number>) ; (ratio <op> '0.3')
+              <number> <op> <number> ; ((<number>) <op> <number?>) ; (<number?> <op> (<number>)) ; <exact> ; -(<number>) ; abs(<number>) ; (ratio <op> '0.3')
               round(<number>) ; floor(<number>) ; ceiling(<number>) ; trunc(<number>) ; sqrt((<number>)::float8)
               (<number>)::real ; (<number>)::double precision ; (<text>)::float8 ; (<text>)::real ; (ratio <op> (<number>)::real)
               coalesce(<number>, <number?>) ; nullif(<number>, <number?>) ; greatest(<number>, <number?>) ; date_part('doy', <time>)
               CASE WHEN <bool> THEN <number?> WHEN <bool> THEN <number?> END ; date_part('hour', <date>)
-              CASE <number> WHEN <number?> THEN <number?> WHEN <number?> THEN NULL ELSE '1' END
+              CASE (<number>) WHEN <number?> THEN <number?> WHEN <number?> THEN NULL ELSE '1' END
               """),
           "text",
           createSymbol(
