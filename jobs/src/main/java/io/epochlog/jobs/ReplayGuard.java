@@ -9,6 +9,7 @@ import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.jobfile.JobUpdateParser.ParsedUpdate;
 import io.epochlog.jobs.jobfile.SinkTargets;
 import io.epochlog.jobs.jobfile.StoredJob;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
@@ -185,7 +186,10 @@ public final class ReplayGuard {
   }
 
   private void checkSplitLayout(SharedTarget shared, JobSpec job, long rangeCount, SinkSpec sink) {
-    if (SharingRules.needsFixedShards(sink)) {
+    // Only the claim reads the shard key of another cluster's sink.
+    if (shared.isForeign()
+        ? SharingRules.needsFixedShards(sink)
+        : SharingRules.needsSameShards(sink)) {
       OtherWriter other = describeWriter(shared);
       if (hasOtherShardOrder(shared, job, sink)) {
         throw new CommandException(SharingRules.describeShardOrderConflict(other, job));
@@ -474,7 +478,8 @@ public final class ReplayGuard {
         shared.isForeign() || !shared.target().hasLastEpoch(),
         shared.target().getSpec().getShardCount(),
         shared.id(),
-        shared.target().getSinkId());
+        shared.target().getSinkId(),
+        GroupSharding.listShardKey(shared.target().getSpec().getConnector()));
   }
 
   private static List<SinkSpec> getSinks(SubmitJobRequest request) {

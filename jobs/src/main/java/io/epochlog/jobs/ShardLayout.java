@@ -8,6 +8,7 @@ import io.epochlog.jobs.common.CommandException;
 import io.epochlog.jobs.common.Formats;
 import io.epochlog.jobs.jobfile.SinkTargets;
 import io.epochlog.jobs.jobfile.StoredJob;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.TargetRecord;
 import java.util.Collections;
@@ -23,11 +24,14 @@ public record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec 
   public static final String DESCRIPTION =
       "State that the rows of a keyed table are already in the shards of the new sink.";
 
-  /** Returns whether {@code other} sends every vnode to the same table. */
+  /** Returns whether {@code other} sends every key to the same table. */
   boolean hasSameTables(SinkSpec other) {
     List<Set<String>> own = identifyShards(sink);
     List<Set<String>> others = identifyShards(other);
     return own.size() == others.size()
+        && (own.size() == 1
+            || GroupSharding.listShardKey(sink.getConnector())
+                .equals(GroupSharding.listShardKey(other.getConnector())))
         && IntStream.range(0, own.size())
             .noneMatch(index -> Collections.disjoint(own.get(index), others.get(index)));
   }
@@ -78,6 +82,7 @@ public record ShardLayout(ConnectorRegistry connectors, StoredJob job, SinkSpec 
   void checkRowsAreInTheirShards(boolean areRowsMoved) {
     if (!isKeyed()
         || sink.getShardCount() == 1
+        || GroupSharding.isEnabled(sink)
         || job.getSinks().stream().anyMatch(this::hasSameTables)) {
       return;
     }

@@ -52,6 +52,7 @@ record SinkChanger(
         admin,
         wait,
         areRowsMoved,
+        start.getStart() == SinkStart.START_REPLACING_SINK ? start.getOtherSinkName() : "",
         (job, sink) -> {
           ShardLayout layout = new ShardLayout(connectors, job, sink.getSpec());
           // This comes first, so that nobody is told to move rows that it then refuses.
@@ -119,6 +120,7 @@ record SinkChanger(
         admin,
         RetentionWait.NONE,
         /* areRowsMoved= */ false,
+        /* replacedName= */ "",
         (job, sink) ->
             ChangeJobRequest.newBuilder()
                 .setUpdateSink(
@@ -139,13 +141,14 @@ record SinkChanger(
       AdminClient admin,
       RetentionWait wait,
       boolean areRowsMoved,
+      String replacedName,
       BiFunction<StoredJob, NewSink, ChangeJobRequest.Builder> changeCreator) {
     Stopwatch stopwatch = Stopwatch.createStarted();
     return CatalogTransaction.runTransaction(
         admin,
         transaction -> {
           StoredJob job = transaction.getJob(jobName);
-          NewSink sink = new JobFileParser(connectors).parseSinkFile(file, job);
+          NewSink sink = new JobFileParser(connectors).parseSinkFile(file, job, replacedName);
           ChangeJobRequest.Builder change =
               changeCreator
                   .apply(job, sink)

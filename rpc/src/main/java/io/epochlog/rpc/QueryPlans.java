@@ -197,7 +197,12 @@ public final class QueryPlans {
   }
 
   /** Returns the error message for an update that would change a sink's query. */
-  public static String describeChange(String sinkName) {
+  public static String describeChange(SinkSpec current, SinkSpec next) {
+    String sinkName = current.getName();
+    if (GroupSharding.isEnabled(current) != GroupSharding.isEnabled(next)) {
+      return "sink %1$s cannot change its shard_by, because its progress would have another meaning; pause the job, and use sink add --replace %1$s"
+          .formatted(sinkName);
+    }
     return "sink %1$s cannot change its query, because its table would mix two meanings; use sink add --replace %1$s, or add a sink with another table"
         .formatted(sinkName);
   }

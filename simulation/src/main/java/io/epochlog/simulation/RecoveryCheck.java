@@ -55,6 +55,16 @@ final class RecoveryCheck {
       setSinkModes(SimulatedSink.Mode.UP);
     }
     waitUntil("EverySavedRowIsDelivered", () -> describeUnsavedRows() + describeUndeliveredRows());
+    checkReclamation();
+  }
+
+  /** Makes later waits raise each cap to {@link #MIN_CAP_BYTES}, as {@link #checkRecovery} does. */
+  void raiseCaps() {
+    minCapBytes = MIN_CAP_BYTES;
+  }
+
+  /** Runs the steps that follow the delivery of every row. */
+  void checkReclamation() {
     waitUntil("DeliveredDataIsReclaimed", this::describeStoredData);
     waitUntil("DroppedJobsLeakNothing", this::dropJobsAndDescribeLeaks);
     waitUntil(

@@ -31,6 +31,7 @@ enum Scenario {
   CONSUMER_BARRIERS(FaultModel.CONSUMER_BARRIERS, false),
   REWINDS(FaultModel.REWINDS, false),
   RUNS(FaultModel.RUNS, false),
+  SHUFFLE(FaultModel.SHUFFLE, false),
   ROLLBACK(FaultModel.ROLLBACK, false),
   OVERLOADED_LEADER(FaultModel.OVERLOADED_LEADER, false),
   RAFT(FaultModel.RAFT, false);
@@ -58,7 +59,8 @@ enum Scenario {
     RESTORES(10_000_000_000L),
     REWINDS(10_500_000_000L),
     ROLLBACK(11_000_000_000L),
-    RUNS(12_000_000_000L);
+    RUNS(12_000_000_000L),
+    SHUFFLE(12_920_000_000L);
 
     private final long salt;
 

@@ -201,6 +201,10 @@ final class Simulation {
               runScript(
                   world, seed, hasRelays ? 20 : SCRIPT_WORKER_COUNT, new PlannedBarrierRaces());
             }
+            case SHUFFLE -> {
+              observeResponses(world);
+              new ShuffleSimulation(world).runPhases();
+            }
             case ROLLBACK -> new RollbackSimulation(world).runPhases();
             case CONSUMER -> new ConsumerSimulation(world).runPhases();
             case CONSUMER_BARRIERS -> {
@@ -254,7 +258,7 @@ final class Simulation {
   }
 
   private void startHosts() {
-    world.getCluster().getNetwork().setObserver(this::observeResponse);
+    observeResponses(world);
     cluster.getHosts().forEach(SimulatedHost::startIfStopped);
   }
 
@@ -402,7 +406,17 @@ final class Simulation {
     world.getJobs().forEach(job -> job.getSource().offerRows(1));
   }
 
-  private void observeResponse(
+  private static void observeResponses(World world) {
+    world
+        .getCluster()
+        .getNetwork()
+        .setObserver(
+            (server, request, arrivalNanos, response, failure) ->
+                observeResponse(world, server, request, arrivalNanos, response, failure));
+  }
+
+  private static void observeResponse(
+      World world,
       FakeNode server,
       Request request,
       long arrivalNanos,

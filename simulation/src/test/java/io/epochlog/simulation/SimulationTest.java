@@ -80,7 +80,7 @@ class SimulationTest {
           STALE_ANSWERS,
           UPGRADE ->
           LongStream.range(0, 30);
-      case CONSUMER, KEY_ORDER, LATE_GROUPS, RAFT -> LongStream.range(0, 100);
+      case CONSUMER, SHUFFLE, KEY_ORDER, LATE_GROUPS, RAFT -> LongStream.range(0, 100);
     };
   }
 }

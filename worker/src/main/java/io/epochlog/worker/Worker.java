@@ -22,6 +22,7 @@ import io.epochlog.rpc.proto.VariableNames;
 import io.epochlog.rpc.proto.WorkerIdentity;
 import io.epochlog.rpc.proto.WriterAssignment;
 import io.epochlog.worker.probe.ProbeRunner;
+import io.epochlog.worker.shuffle.DirectTransport;
 import io.epochlog.worker.sink.ReaderHost;
 import io.epochlog.worker.source.WriterHost;
 import io.epochlog.worker.source.WriterWarmUp;
@@ -104,6 +105,8 @@ public final class Worker {
             options.readers(),
             connectors,
             segments,
+            endpoint ->
+                new DirectTransport(endpoint, config.listenAddress(), config.advertisedAddress()),
             this::handleFailure);
     PollAssignmentsRequest registration = createRegistration(runtime, config, options, identity);
     poller =

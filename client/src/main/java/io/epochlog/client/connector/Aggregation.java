@@ -22,8 +22,10 @@ import java.util.stream.IntStream;
  * @param columns one element for each column of the sink's schema
  * @param spansVnodes whether the groups lack the log's key, so that the transactions of several
  *     connections update one group concurrently. The sink then has one shard.
+ * @param shardsByGroupKey whether the sink has {@code shard_by: group_key}, so that each group has
+ *     one connection
  */
-public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
+public record Aggregation(List<MergedColumn> columns, boolean spansVnodes, boolean shardsByGroupKey)
     implements CombiningRule {
   /**
    * One column of the sink's schema.
@@ -73,6 +75,11 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
     columns = List.copyOf(columns);
   }
 
+  /** Creates the aggregation of a sink that is sharded by vnode. */
+  public Aggregation(List<MergedColumn> columns, boolean spansVnodes) {
+    this(columns, spansVnodes, false);
+  }
+
   /** Returns the aggregation of mode increment: sums, and the last value of each other column. */
   public static Aggregation createIncrement(Schema schema, IntPredicate isSummed) {
     return new Aggregation(
@@ -89,10 +96,13 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
         false);
   }
 
-  static Aggregation fromPlan(QueryPlan plan) {
+  /** Returns the aggregation of a query with {@code GROUP BY}. */
+  public static Aggregation fromPlan(QueryPlan plan) {
+    boolean shardsByGroupKey = plan.getGrouping().getShardsByGroupKey();
     return new Aggregation(
         plan.getColumnsList().stream().map(Aggregation::convertColumn).toList(),
-        plan.getGrouping().getSpansVnodes());
+        plan.getGrouping().getSpansVnodes() && !shardsByGroupKey,
+        shardsByGroupKey);
   }
 
   /** Returns the merge function of the column at {@code columnIndex}. */
@@ -109,7 +119,7 @@ public record Aggregation(List<MergedColumn> columns, boolean spansVnodes)
   public Set<InputRequirement> getInputRequirements(int shardCount) {
     Set<InputRequirement> requirements =
         EnumSet.of(InputRequirement.EVERY_RECORD, InputRequirement.COMPLETE_HISTORY);
-    if (shardCount > 1 || hasFunction(MergeFunction.LAST)) {
+    if ((shardCount > 1 && !shardsByGroupKey) || hasFunction(MergeFunction.LAST)) {
       requirements.add(InputRequirement.KEY_ORDER);
     }
     return requirements;

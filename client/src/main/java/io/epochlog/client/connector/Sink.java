@@ -36,6 +36,14 @@ public interface Sink extends TargetChecks, TargetInspection, SinkLifecycle, Gro
     return false;
   }
 
+  /**
+   * Returns whether a commit applies all its updates or none. With {@code shard_by: group_key}, a
+   * row then keeps its vnode in the log. Otherwise it has its bucket as its vnode.
+   */
+  default boolean commitsVnodesTogether() {
+    return false;
+  }
+
   /** Returns whether the result is right only if all rows of a key are in one vnode. */
   default boolean requiresKeyOrder() {
     return false;

@@ -23,6 +23,14 @@ public interface SinkFactory {
   Sink createSink(ConnectorOptions options, Schema schema);
 
   /**
+   * Returns whether the sink supports {@code shard_by: group_key}. Its claims and its progress then
+   * name hash buckets instead of vnodes, and a bucket's sequence counts the rows of the whole log.
+   */
+  default boolean canShardByGroupKey() {
+    return false;
+  }
+
+  /**
    * Returns ids for the tables that a sink with these options writes. Two sinks of this type write
    * the same table if their sets intersect, so an id does not depend on how the options spell the
    * table; see {@link Locations}. Ids are shown to the user and hold no secret. This runs in the

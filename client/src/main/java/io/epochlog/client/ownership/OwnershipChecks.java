@@ -2,10 +2,12 @@ package io.epochlog.client.ownership;
 
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.proto.ExemptInput;
 import io.epochlog.rpc.proto.JobEncryption;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.TargetRecord;
+import io.epochlog.rpc.proto.WriterRecord;
 import java.util.List;
 import java.util.Set;
 
@@ -119,5 +121,25 @@ public final class OwnershipChecks {
   public static String describeReplay(JobRecord job, String input, String table, String otherSink) {
     return "job %s would replay %s into table %s, which %s fills or has filled from that input. Choose other input or another table, unless the table does not have those rows or is to get them again"
         .formatted(job.getSpec().getName(), input, table, otherSink);
+  }
+
+  /** Returns the fields of a writer's record that follow from {@code claim} alone. */
+  public static WriterRecord.Builder describeWriter(SinkClaim claim) {
+    OwnershipContext context = claim.ownershipContext().orElseThrow();
+    return WriterRecord.newBuilder()
+        .setSinkId(claim.sinkId().toString())
+        .setSinkName(context.sink().getName())
+        .setLogId(claim.logId().toString())
+        .setJobName(context.job().getName())
+        .setShardIndex(claim.shardIndex())
+        .addAllShardKey(GroupSharding.listShardKey(context.sink().getConnector()));
+  }
+
+  /**
+   * Returns whether the progress of {@code other}, a sink of the same log, counts like the claim's.
+   */
+  public static boolean hasComparableProgress(SinkClaim claim, WriterRecord other) {
+    return GroupSharding.isEnabled(claim.ownershipContext().orElseThrow().sink())
+        == (other.getShardKeyCount() > 0);
   }
 }

@@ -107,13 +107,7 @@ public final class ShardListCheck {
   }
 
   private void writeRegistrations(boolean isComplete) throws SinkException {
-    WriterRecord.Builder record =
-        WriterRecord.newBuilder()
-            .setSinkId(claim.sinkId().toString())
-            .setSinkName(context.sink().getName())
-            .setLogId(claim.logId().toString())
-            .setJobName(context.job().getName())
-            .setShardCount(shardCount);
+    WriterRecord.Builder record = OwnershipChecks.describeWriter(claim).setShardCount(shardCount);
     for (int shardIndex : listShardIndexes(claim, shardCount)) {
       registry.writeRegistration(record.setShardIndex(shardIndex).build(), isComplete);
     }

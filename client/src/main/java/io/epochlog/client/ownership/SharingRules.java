@@ -7,6 +7,7 @@ import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.SourceFactory;
 import io.epochlog.client.connector.SourceState;
 import io.epochlog.client.connector.Split;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.JobRecord;
 import io.epochlog.rpc.proto.JobSpec;
@@ -32,9 +33,21 @@ public record SharingRules(ConnectorRegistry connectors) {
    * @param isWriting whether its sink may still get more input
    * @param table describes the table in messages
    * @param sinkId the job's sink that writes the table, or empty if it is unknown
+   * @param shardKey see {@link GroupSharding#listShardKey}
    */
   public record OtherWriter(
-      JobRecord job, boolean isWriting, int shardCount, String table, String sinkId) {
+      JobRecord job,
+      boolean isWriting,
+      int shardCount,
+      String table,
+      String sinkId,
+      List<String> shardKey) {
+    /** Describes a writer with {@code shard_by: vnode}. */
+    public OtherWriter(
+        JobRecord job, boolean isWriting, int shardCount, String table, String sinkId) {
+      this(job, isWriting, shardCount, table, sinkId, List.of());
+    }
+
     /** Describes a writer whose table may have all of the job's input. */
     public OtherWriter(JobRecord job, boolean isWriting, int shardCount, String table) {
       this(job, isWriting, shardCount, table, "");
@@ -55,6 +68,13 @@ public record SharingRules(ConnectorRegistry connectors) {
   public static boolean needsFixedShards(SinkSpec sink) {
     return sink.getShardCount() > 1
         && sink.getInputRequirementsList().contains(InputRequirement.KEY_ORDER.name());
+  }
+
+  /**
+   * Returns whether another writer of the tables of {@code sink} must give each key the same shard.
+   */
+  public static boolean needsSameShards(SinkSpec sink) {
+    return needsFixedShards(sink) || (sink.getShardCount() > 1 && GroupSharding.isEnabled(sink));
   }
 
   /** Returns the number of vnode ranges, which is the split count of the job's submission. */
@@ -165,6 +185,21 @@ public record SharingRules(ConnectorRegistry connectors) {
   public Optional<String> findShardConflict(
       OtherWriter other, JobSpec job, long rangeCount, SinkSpec sink, boolean areRowsMoved) {
     JobSpec otherSpec = other.job().getSpec();
+    List<String> shardKey = GroupSharding.listShardKey(sink.getConnector());
+    if (!shardKey.isEmpty() || !other.shardKey().isEmpty()) {
+      return areRowsMoved
+              || (shardKey.equals(other.shardKey()) && other.shardCount() == sink.getShardCount())
+          ? Optional.empty()
+          : Optional.of(
+              "job %s (%s) would send groups to other shards of %s than job %s (%s). Use that job's shard_by, order of GROUP BY and shards, or new tables. Pass %s only if each group is in the shard of the new sink"
+                  .formatted(
+                      job.getName(),
+                      describeShards(sink.getShardCount(), shardKey),
+                      other.table(),
+                      otherSpec.getName(),
+                      describeShards(other.shardCount(), other.shardKey()),
+                      ROWS_MOVED_OPTION));
+    }
     long otherRangeCount = countSplitRanges(other.job());
     Optional<String> conflict =
         Math.max(rangeCount, otherRangeCount) > 1
@@ -250,6 +285,11 @@ public record SharingRules(ConnectorRegistry connectors) {
   /** {@code partitioned_by_key} says that a key stays in one file, but not which one that is. */
   public boolean hasStableKeyPlacement(JobSpec job) {
     return getSourceFactory(job).hasStableKeyPlacement();
+  }
+
+  private static String describeShards(int shardCount, List<String> shardKey) {
+    return "%d shards by %s"
+        .formatted(shardCount, shardKey.isEmpty() ? "vnode" : String.join(", ", shardKey));
   }
 
   private SourceFactory getSourceFactory(JobSpec job) {

@@ -2,8 +2,10 @@ package io.epochlog.coordinator.leader;
 
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
+import io.epochlog.coordinator.state.job.JobCommands;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.RpcException;
@@ -86,7 +88,8 @@ record QueryCheck(ClusterState state) {
   private static void checkUpdate(LogState log, SinkSpec next) {
     if (hasOtherQuery(log, next.getName(), next)) {
       throw new RpcException(
-          ErrorCode.FAILED_PRECONDITION, QueryPlans.describeChange(next.getName()));
+          ErrorCode.FAILED_PRECONDITION,
+          QueryPlans.describeChange(JobCommands.getSink(log, next.getName()).getSpec(), next));
     }
   }
 
@@ -110,6 +113,9 @@ record QueryCheck(ClusterState state) {
       throw new RpcException(
           ErrorCode.FAILED_PRECONDITION,
           "the windows of sink %s need feature level 0.6".formatted(sink.getName()));
+    }
+    if (GroupSharding.isEnabled(sink)) {
+      state.requireFeatureLevel(FeatureLevel.V0_6, "shard_by: group_key");
     }
     QueryPlans.findLevel06Feature(sink.getConnector().getQuery())
         .ifPresent(feature -> state.requireFeatureLevel(FeatureLevel.V0_6, feature));

@@ -22,8 +22,6 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.PlanState;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.CommandQueue;
-import io.epochlog.coordinator.term.DemandShares;
-import io.epochlog.coordinator.term.RateShares;
 import io.epochlog.coordinator.term.Term;
 import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.feature.FeatureLevel;
@@ -31,6 +29,7 @@ import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.Generation;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.AssignmentPager;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.proto.CommitTask;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -56,7 +55,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +81,8 @@ public final class ReaderController {
   private final ClaimAdmission admission;
   private final LogLocator locator;
   private final ConsumerController consumer;
-  private final RateShares<SinkTaskSession> rateShares;
+  private final SinkRateShares rateShares;
+  private final ShuffleLinks links;
   private NavigableMap<Integer, SinkTaskSession> sinkTasksByFirstVnode = new TreeMap<>();
   private List<SinkTaskSession> sinkTasks = List.of();
   private ListMultimap<WorkerIdentity, SinkTaskSession> sinkTasksByWorker =
@@ -93,6 +92,9 @@ public final class ReaderController {
 
   /** Present while a coordinated sink has sink tasks. */
   private @Nullable SinkCommitController commits;
+
+  /** Present while a sink with {@code shard_by: group_key} has sink tasks. */
+  private @Nullable BucketTracker buckets;
 
   private PhaseKind nextStartKind = PhaseKind.RECOVERY;
   private boolean commandInFlight;
@@ -130,7 +132,8 @@ public final class ReaderController {
     admission = new ClaimAdmission(sink, scheduler);
     truncations = new TruncationQueue(log, sink, backgroundCommands, locator::announceCheckpoint);
     consumer = new ConsumerController(term, log, sink, backgroundCommands, truncations, readBudget);
-    rateShares = new RateShares<>(term, () -> sinkTasks, this::describeDemand);
+    rateShares = new SinkRateShares(term, log, sink, () -> sinkTasks);
+    links = new ShuffleLinks(term, describeSink());
     adoptPlan(/* tracksStart= */ false);
   }
 
@@ -152,7 +155,8 @@ public final class ReaderController {
       term.invalidateAssignments(
           sinkTasksByWorker.keySet().stream().map(WorkerIdentity::getNodeId).toList());
     }
-    List<AvailableWorker> available = workers.getAvailableWorkers(sink.getId().toString());
+    List<AvailableWorker> available =
+        links.selectWorkers(workers.getAvailableWorkers(sink.getId().toString()));
     flagWithdrawal.advanceState(sinkTasks, !available.isEmpty());
     if (needsReaders
         && !sink.getSpec().getConsumer()
@@ -368,6 +372,9 @@ public final class ReaderController {
             && !sinkTasks.isEmpty()
             && sinkTasks.stream().allMatch(SinkTaskSession::areCommitsSettled));
     SinkTaskStates.describeWorstState(sinkTasks, status);
+    if (buckets != null) {
+      buckets.describeBuckets(status);
+    }
     if (!status.getLastError().isEmpty() && sink.getOptionHistory().isReplaying()) {
       status.setLastError(
           "%s; the sink is delivering lost rows with the options and columns of their first commit; if those no longer fit the target, run: epochlog sink rewind %s %s --current-options"
@@ -414,8 +421,14 @@ public final class ReaderController {
     if (!sink.getSpec().getCoordinated()) {
       retention.recordReport(sinkTask.getRange(), report);
     }
+    if (buckets != null) {
+      buckets.recordReport(report.getSinkTask(), report.getBuckets());
+      links.recordReport(
+          report.getSinkTask().getWorker().getNodeId(),
+          report.getBuckets().getUnreachableNodeIdsList());
+    }
     if (!report.hasClaim() || sinkTask.mayPrecedeTruncation(report)) {
-      return completedFuture(createSinkTaskResponse(sinkTask).build());
+      return completedFuture(createSinkTaskResponse(report).build());
     }
     return claims
         .reviewClaim(
@@ -423,17 +436,17 @@ public final class ReaderController {
             sinkTask.getRange(),
             report.getClaim(),
             () -> sinkTask.checkClaimIsCurrent(report.getClaim()))
-        .thenApply(
-            verdict ->
-                createSinkTaskResponse(getSinkTask(report.getSinkTask()))
-                    .setClaimVerdict(verdict)
-                    .build());
+        .thenApply(verdict -> createSinkTaskResponse(report).setClaimVerdict(verdict).build());
   }
 
-  private ReportSinkTaskResponse.Builder createSinkTaskResponse(SinkTaskSession sinkTask) {
+  private ReportSinkTaskResponse.Builder createSinkTaskResponse(ReportSinkTaskRequest report) {
+    SinkTaskSession sinkTask = getSinkTask(report.getSinkTask());
     boolean isPaused = sink.isPaused() || isBetweenConfirmations(sinkTask);
     sinkTask.recordDirective(isPaused);
     ReportSinkTaskResponse.Builder response = droppedRows.createResponse(log);
+    if (buckets != null) {
+      response.setBuckets(buckets.createDirective(report.getSinkTask(), report.getBuckets()));
+    }
     if (scheduler.getConnectionShare() < 1) {
       response.setConnectionShare(scheduler.getConnectionShare());
     }
@@ -446,7 +459,7 @@ public final class ReaderController {
         .setClaimDeferred(!isPaused && !admission.tryAdmit(sinkTask, sinkTasks))
         .setIdle(isPaused && !sink.isPaused())
         .setMaxHistoricalReadBytes(readBudget.getMaxReadBytes())
-        .setRowsPerSecond(grantRateLimit(sinkTask));
+        .setRowsPerSecond(rateShares.grantRateLimit(sinkTask));
   }
 
   /**
@@ -473,32 +486,6 @@ public final class ReaderController {
       throw Term.createStaleCallerError(id.getGeneration(), sink.getReaders().getGeneration());
     }
     return sinkTask;
-  }
-
-  private double grantRateLimit(SinkTaskSession sinkTask) {
-    double rowsPerSecond = (double) sink.getSpec().getRowsPerSecond();
-    return rowsPerSecond == 0
-        ? 0
-        : rowsPerSecond * rateShares.grantFraction(sinkTask, rowsPerSecond);
-  }
-
-  /**
-   * Weighs a sink task by the rows that it can deliver, so that all catch up together. A second of
-   * the rate is shared by sink task, so that the shares are steady at the head.
-   */
-  private DemandShares.Holder describeDemand(SinkTaskSession sinkTask) {
-    VnodeRange range = sinkTask.getRange();
-    long backlogRows =
-        sinkTask.isWaitingForSink() || sinkTask.getState() == SinkTaskState.SINK_TASK_STOPPED
-            ? 0
-            : IntStream.range(range.start(), range.end())
-                .mapToLong(
-                    vnode ->
-                        log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode))
-                .sum();
-    return new DemandShares.Holder(
-        backlogRows + (double) sink.getSpec().getRowsPerSecond() / sinkTasks.size(),
-        sinkTask.getDemandedRowsPerSecond());
   }
 
   /** The command follows the waiting truncations, which it would fence for the ranges that move. */
@@ -578,6 +565,10 @@ public final class ReaderController {
                   tracker));
     }
     sinkTasks = List.copyOf(sinkTasksByFirstVnode.values());
+    buckets =
+        GroupSharding.isEnabled(sink.getSpec()) && !sinkTasks.isEmpty()
+            ? new BucketTracker(log, sink, truncations, sinkTasks)
+            : null;
     formerSinks = term.getState().listFormerSinks(log, sink);
     sinkTasksByWorker = Multimaps.index(sinkTasks, sinkTask -> sinkTask.getSinkTask().worker());
     if (isMove && commits != null) {

@@ -207,7 +207,7 @@ final class SinkTaskScheduler {
         new SinkTaskPlanner(
             workers, log.getSpec().getVnodeCount(), sink.getId().toString(), parallelism);
     sinkTaskLimit.updateLimit(planner, sink.getSpec(), sessions.size(), term.getActiveNanos());
-    SinkSpec fullSpec = sinkTaskLimit.applyLimit(sink.getSpec());
+    SinkSpec fullSpec = BucketTracker.limitSinkTasks(sinkTaskLimit.applyLimit(sink.getSpec()));
     needsPlan |=
         connectionLimit.updateLimit(
             listTaskLoads(sessions),

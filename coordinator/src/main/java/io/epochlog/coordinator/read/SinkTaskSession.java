@@ -18,7 +18,6 @@ import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.ActorId;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.AssignmentPager;
-import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.Actor;
 import io.epochlog.rpc.proto.ClaimReport;
@@ -28,7 +27,6 @@ import io.epochlog.rpc.proto.PhaseId;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.ReportPhaseRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskRequest;
-import io.epochlog.rpc.proto.RpcError;
 import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.SinkTaskState;
 import java.time.Duration;
@@ -136,7 +134,7 @@ final class SinkTaskSession {
             .setShardIndex(sinkTask.shardIndex())
             .addAllActors(actors)
             .setTruncation(sink.getTruncationPoints(getRange()))
-            .addAllStartingSequences(sink.getStartingSequences(getRange()))
+            .addAllStartingSequences(sink.listInitialProgress(getRange()))
             .setClaimedVnodes(sink.getClaims().encodeClaimedVnodes(getRange()))
             .setStore(sink.getClaims().getStore(getRange()))
             .addAllFormerSinks(formerSinks)
@@ -376,12 +374,7 @@ final class SinkTaskSession {
         .submitTruncation(truncation, /* isUrgent= */ false)
         .whenComplete(
             (_, failure) -> {
-              RpcError refusal =
-                  failure == null
-                      ? RpcError.getDefaultInstance()
-                      : RpcException.convertFailure(failure).getError();
-              truncationError =
-                  refusal.getCode() == ErrorCode.INVALID_ARGUMENT ? refusal.getMessage() : "";
+              truncationError = TruncationQueue.describeRefusal(failure);
               truncationInFlight = false;
               submitTruncation(truncations);
             });

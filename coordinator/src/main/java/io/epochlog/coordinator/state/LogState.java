@@ -265,7 +265,7 @@ public final class LogState {
             .build());
     for (SinkState sink : getSinks()) {
       if (!sink.getSpec().getConsumer()) {
-        sink.getClaims().limitSequences(sequences);
+        sink.getClaims().limitSequences(sink.listStoredSequences(saved, getAllVnodes()));
       }
     }
   }

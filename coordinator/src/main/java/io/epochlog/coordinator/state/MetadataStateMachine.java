@@ -32,6 +32,7 @@ import io.epochlog.coordinator.state.job.JobChanges;
 import io.epochlog.coordinator.state.job.JobCommands;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.RpcException;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.AddSplitsRequest;
@@ -313,7 +314,12 @@ public final class MetadataStateMachine {
     SinkState sink = getSink(log, command.getSinkId());
     // The sink tasks of an ended generation may have confirmed rows in a store that was replaced.
     sink.getReaders().requireCurrent(command.getGeneration());
-    sink.getRetention().advanceTime(command, log.getSpec(), sink.getClaims()::isVerifiedVnode);
+    sink.getRetention()
+        .advanceTime(
+            command,
+            log.getSpec(),
+            sink.getClaims()::isVerifiedVnode,
+            GroupSharding.isEnabled(sink.getSpec()));
   }
 
   private void truncateLog(Truncate command) {

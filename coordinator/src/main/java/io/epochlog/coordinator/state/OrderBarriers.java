@@ -8,6 +8,7 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.state.sink.StartingPoints;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.KeyOrderChecks;
 import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -41,6 +42,7 @@ public final class OrderBarriers {
     if (barriers.isEmpty()
         || barriers.getLast() == 0
         || sink.getSpec().getCoordinated()
+        || GroupSharding.isEnabled(sink.getSpec())
         || hasSingleReader(sink)
         || ignoresBarriers(log, sink.getSpec())) {
       return headEpoch;

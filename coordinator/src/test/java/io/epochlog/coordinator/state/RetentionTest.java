@@ -119,7 +119,7 @@ class RetentionTest extends StateMachineFixture {
       step.addConfirmationsBuilder()
           .setVnodes(VnodeRanges.toMessage(vnodes))
           .setTimeMs(retention.getTimeMillis());
-      retention.advanceTime(step.build(), getLog().getSpec(), _ -> true);
+      retention.advanceTime(step.build(), getLog().getSpec(), _ -> true, false);
     }
     assertThat(retention.getReleased().getEpoch(0)).isBetween(35L, 50L);
     return retention.getReleased().getEpoch(0) - retention.getReleased().getEpoch(1);

@@ -79,8 +79,18 @@ public final class JobFileParser {
    * Parses a file that holds one entry of {@code sinks}, to be added to or updated in {@code job}.
    */
   public NewSink parseSinkFile(Path file, StoredJob job) {
+    return parseSinkFile(file, job, "");
+  }
+
+  /** Is the same for a sink that replaces the sink {@code replacedName}, unless that is empty. */
+  public NewSink parseSinkFile(Path file, StoredJob job, String replacedName) {
     YamlValue root = YamlValue.readFile(file);
-    List<SinkEntry> sinks = SinkEntry.parseSinks(connectors, root, job.getSpec());
+    List<SinkEntry> sinks =
+        SinkEntry.parseSinks(
+            connectors,
+            root,
+            job.getSpec(),
+            name -> job.findSink(replacedName.isEmpty() ? name : replacedName));
     if (sinks.size() > 1) {
       throw root.createError("expected one sink, but got " + sinks.size());
     }

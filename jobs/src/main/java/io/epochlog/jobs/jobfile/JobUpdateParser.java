@@ -264,7 +264,8 @@ public final class JobUpdateParser {
   }
 
   private List<SinkEntry> compareSinks() {
-    List<SinkEntry> sinks = SinkEntry.parseSinks(connectors, root.getField("sinks"), job.build());
+    List<SinkEntry> sinks =
+        SinkEntry.parseSinks(connectors, root.getField("sinks"), job.build(), stored::findSink);
     sinks.forEach(this::compareSink);
     for (SinkSpec current : stored.getSinks()) {
       if (sinks.stream().noneMatch(sink -> sink.spec().getName().equals(current.getName()))) {

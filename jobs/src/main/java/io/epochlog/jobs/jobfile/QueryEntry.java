@@ -17,6 +17,7 @@ import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.QueryGrouping;
 import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
 import io.epochlog.rpc.proto.QueryPlan;
 import java.util.List;
@@ -104,10 +105,11 @@ record QueryEntry(YamlValue entry) {
       throw entry.createFieldError(
           WINDOWS_KEY, "sink type %s does not support windows".formatted(options.getType()));
     }
-    if (spec.getQuery().getGrouping().getSpansVnodes() && sink.getShardCount() > 1) {
+    QueryGrouping grouping = spec.getQuery().getGrouping();
+    if (grouping.getSpansVnodes() && !grouping.getShardsByGroupKey() && sink.getShardCount() > 1) {
       throw entry.createFieldError(
           QUERY_KEY,
-          "GROUP BY must include the log's key in a sink with %d shards, because each shard would get a part of every group"
+          "GROUP BY must include the log's key in a sink with %d shards, because each shard would get a part of every group; or set shard_by: group_key"
               .formatted(sink.getShardCount()));
     }
     spec.getQueryBuilder().setDeletesFilteredKeys(deletesFilteredKeys(spec.getQuery(), sink));
@@ -177,7 +179,7 @@ record QueryEntry(YamlValue entry) {
     return choice.equals(Optional.of(FilteredRows.DELETE));
   }
 
-  private <E extends Enum<E>> Optional<E> findChoice(String key, List<E> choices) {
+  <E extends Enum<E>> Optional<E> findChoice(String key, List<E> choices) {
     List<String> names = choices.stream().map(QueryEntry::formatChoice).toList();
     return entry
         .findField(key)

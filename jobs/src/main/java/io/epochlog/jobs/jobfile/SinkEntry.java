@@ -10,6 +10,7 @@ import io.epochlog.client.connector.Sink;
 import io.epochlog.client.consumer.ConsumerSinkFactory;
 import io.epochlog.core.text.Quantities;
 import io.epochlog.jobs.common.YamlValue;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
@@ -18,17 +19,28 @@ import io.epochlog.rpc.proto.SinkSpec;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One parsed sink of a job file. */
 record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec spec) {
   private static final Duration COORDINATED_COMMIT_INTERVAL = Duration.ofSeconds(10);
   private static final List<String> SINK_KEYS =
-      List.of("name", "type", "commit_interval", "rows_per_second");
+      List.of("name", "type", "commit_interval", "rows_per_second", ShardByEntry.KEY);
 
   static List<SinkEntry> parseSinks(ConnectorRegistry connectors, YamlValue list, JobSpec job) {
+    return parseSinks(connectors, list, job, _ -> Optional.empty());
+  }
+
+  /** {@code predecessors} returns the sink that the entry of a name updates or replaces. */
+  static List<SinkEntry> parseSinks(
+      ConnectorRegistry connectors,
+      YamlValue list,
+      JobSpec job,
+      Function<String, Optional<SinkSpec>> predecessors) {
     if (list.getElements().isEmpty()) {
       throw list.createError("at least one sink is required");
     }
@@ -39,17 +51,26 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
         throw entry.createFieldError("name", "duplicate sink name \"" + name + "\"");
       }
     }
-    return list.getElements().stream().map(entry -> parseSink(connectors, entry, job)).toList();
+    return list.getElements().stream()
+        .map(
+            entry ->
+                parseSink(
+                    connectors, entry, job, predecessors.apply(entry.getField("name").getName())))
+        .toList();
   }
 
-  private static SinkEntry parseSink(ConnectorRegistry connectors, YamlValue entry, JobSpec job) {
+  private static SinkEntry parseSink(
+      ConnectorRegistry connectors, YamlValue entry, JobSpec job, Optional<SinkSpec> predecessor) {
     QueryEntry query = new QueryEntry(entry);
     List<String> frameworkKeys =
         Stream.concat(SINK_KEYS.stream(), query.listKeys().stream()).toList();
     ConnectorSection section =
         new ConnectorSection(entry, frameworkKeys, connectors.getFeatureLevel());
     ConnectorOptions options =
-        section.callConnector(() -> query.addPlan(section.getOptions(), connectors, job));
+        section.callConnector(
+            () ->
+                new ShardByEntry(entry, predecessor)
+                    .addChoice(query.addPlan(section.getOptions(), connectors, job), connectors));
     Sink sink = section.callConnector(() -> connectors.createSink(options, job));
     section.rejectUnknownKeys(options, frameworkKeys);
     if (sink.getShardCount() > job.getVnodeCount()) {
@@ -122,7 +143,10 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
         .orElseThrow(
             () ->
                 entry.createFieldError(
-                    ConnectorOptions.QUERY_KEY, QueryPlans.describeChange(spec.getName())));
+                    GroupSharding.isEnabled(current) == GroupSharding.isEnabled(spec)
+                        ? ConnectorOptions.QUERY_KEY
+                        : ShardByEntry.KEY,
+                    QueryPlans.describeChange(current, spec)));
   }
 
   void checkAcceptsUnorderedKeys() {

@@ -105,7 +105,8 @@ final class TlsContexts {
     return buildContext(
         SslContextBuilder.forClient()
             .keyManager(holder.getPrivateKey(), holder.getCertificateChain())
-            .trustManager(holder.createTrustManager(EnumSet.of(Role.COORDINATOR, Role.BLOB)))
+            .trustManager(
+                holder.createTrustManager(EnumSet.of(Role.COORDINATOR, Role.BLOB, Role.WORKER)))
             .endpointIdentificationAlgorithm(null));
   }
 

@@ -47,8 +47,8 @@ public enum Role {
           COMMIT_SEGMENTS,
           VERIFY_RESTORE ->
           this == WRITER;
-      case ACCESS_RUN, SYNC_RUNS -> this == WORKER;
       case RAFT, RELAY -> this == COORDINATOR;
+      case ACCESS_RUN, SYNC_RUNS, FETCH_CHUNKS -> this == WORKER;
       case EXCHANGE -> this == WORKER;
       case BLOB_HEARTBEAT -> this == BLOB;
       case POLL_ASSIGNMENTS, REPORT_SPLITS, PING_LEADER, REPORT_SINK_TASKS, POLL_COMMIT_TASK ->
@@ -75,6 +75,7 @@ public enum Role {
           ACCESS_RUN,
           GET_BLOB_COUNTERS ->
           this == BLOB;
+      case FETCH_CHUNKS -> this == WORKER;
       default -> this == COORDINATOR;
     };
   }

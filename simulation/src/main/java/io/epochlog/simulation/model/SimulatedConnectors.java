@@ -65,6 +65,10 @@ public final class SimulatedConnectors implements SourceFactory, SinkFactory {
 
   @Override
   public Sink createSink(ConnectorOptions options, Schema schema) {
+    BucketSink bucketSink = getJob(options).findBucketSink();
+    if (bucketSink != null) {
+      return bucketSink;
+    }
     SimulatedSink sink = getJob(options).getSink(options.getString(SimulatedJob.SINK_OPTION));
     if (sink.isCoordinated()) {
       return new CoordinatedSink() {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A job with random settings, its source, its sinks and the rows that it has saved. */
 public final class SimulatedJob {
@@ -31,6 +32,8 @@ public final class SimulatedJob {
   private final SimulatedSource source;
   private final SavedRows savedRows;
   private final Map<String, SimulatedSink> sinksById = new LinkedHashMap<>();
+
+  private @Nullable BucketSink bucketSink;
 
   /** Draws a job that has not been submitted. */
   public SimulatedJob(World world, String name) {
@@ -67,6 +70,15 @@ public final class SimulatedJob {
 
   public SimulatedSource getSource() {
     return source;
+  }
+
+  /** Makes {@code sink} take the place of this job's sinks in the workers. */
+  public void setBucketSink(BucketSink sink) {
+    bucketSink = sink;
+  }
+
+  @Nullable BucketSink findBucketSink() {
+    return bucketSink;
   }
 
   public SavedRows getSavedRows() {

@@ -208,7 +208,7 @@ class RunsModelIT {
     List<String> entries = new ArrayList<>();
     for (ModelSink sink : sinks) {
       entries.add(
-          "{name: %1$s, table: %1$s, type: postgres, user: postgres, url: \"%2$s\", %3$s, query: \"%4$s\"}"
+          "{name: %1$s, table: %1$s, type: postgres, user: postgres, shard_by: vnode, url: \"%2$s\", %3$s, query: \"%4$s\"}"
               .formatted(
                   sink.name(), url, sink.options(), sink.query().sql().replace("\\", "\\\\")));
     }

@@ -44,6 +44,8 @@ import redis.clients.jedis.Jedis;
 class ValkeyModelIT {
   private static final List<String> PRODUCTS = List.of("valkey", "redis");
 
+  private static final String GROUP_KEY_OPTION = "shard_by: group_key";
+
   private enum Event {
     KILL_WORKER,
     KILL_LEADER,
@@ -107,6 +109,12 @@ class ValkeyModelIT {
     addSink(List.of(1), "retractions: ignore", () -> features.createQuery(false, false));
     addSink(List.of(0, 1), "retractions: check", () -> features.createQuery(true, retracts));
     addSink(List.of(0, 1), "retractions: ignore", () -> features.createQuery(true, false));
+    // These have their own generator, so that they do not change the seeds' faults.
+    RandomQueries hashedQueries =
+        new RandomQueries(new Random(-seed - Long.getLong("seedOffset", 0)));
+    for (List<Integer> indexes : List.of(List.of(0), List.of(0, 1))) {
+      addSink(indexes, GROUP_KEY_OPTION, () -> hashedQueries.createGroupedQuery(false, retracts));
+    }
     cluster.runCommand("job", "submit", writeJob(false));
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events.subList(0, events.size() - 1), random);
@@ -320,7 +328,7 @@ class ValkeyModelIT {
             sink.serverIndexes.stream()
                 .map(index -> "'" + urlByServerIndex.apply(index) + "'")
                 .toList(),
-            sink.option,
+            sink.option.equals(GROUP_KEY_OPTION) ? sink.option : sink.option + ", shard_by: vnode",
             isUpdated ? "50ms" : "0s",
             sink.query.sql().replace("\\", "\\\\"));
   }

@@ -32,10 +32,39 @@ final class GroupMerger {
   }
 
   void addChanges(ChangeBatch changes) {
-    RowBatch rows = changes.getRows();
+    encodeKeys(changes.getRows());
+    addChanges(changes, 0, changes.getRows().getRowCount());
+  }
+
+  /** Precedes the additions of the parts of {@code rows}. */
+  void encodeKeys(RowBatch rows) {
     keyedRows.encodeKeys(rows);
-    keys.numberKeys(keyedRows, 0, rows.getRowCount());
-    for (int row = 0; row < rows.getRowCount(); row++) {
+  }
+
+  /** Returns the group of an added row. Groups count from 0, in the order of their first rows. */
+  int getGroup(int row) {
+    return keyedRows.entries[row];
+  }
+
+  boolean canCombineRows(RowBatch rows, int fromRow, int toRow) {
+    return columns.canCombineFloats(rows, fromRow, toRow);
+  }
+
+  /** Adds the partial aggregates of log rows, whose epoch is the latest. */
+  void addRows(RowBatch rows, int fromRow, int toRow) {
+    keys.numberKeys(keyedRows, fromRow, toRow);
+    positions.recordRows(rows, keyedRows.entries, fromRow, toRow);
+    for (int row = fromRow; row < toRow; row++) {
+      vnodes.setValue(keyedRows.entries[row], rows.getVnode(row));
+    }
+    columns.growCapacity(positions.getCapacity());
+    columns.addValues(rows, keyedRows.entries, fromRow, toRow);
+  }
+
+  void addChanges(ChangeBatch changes, int fromRow, int toRow) {
+    RowBatch rows = changes.getRows();
+    keys.numberKeys(keyedRows, fromRow, toRow);
+    for (int row = fromRow; row < toRow; row++) {
       int group = keyedRows.entries[row];
       boolean isNew = group == positions.getEntryCount();
       if (isNew) {
@@ -48,19 +77,25 @@ final class GroupMerger {
       }
     }
     columns.growCapacity(positions.getCapacity());
-    columns.addAggregates(changes, keyedRows.entries, 0, rows.getRowCount());
+    columns.addAggregates(changes, keyedRows.entries, fromRow, toRow);
   }
 
   ChangeBatch createChanges() {
     ChangeBatch changes = new ChangeBatch(definition.schema);
-    changes.getRows().reserveRows(getGroupCount());
-    for (int group = 0; group < getGroupCount(); group++) {
-      positions.copyPosition(group, (int) vnodes.getValue(group), changes, group);
-      keys.copyKey(group, definition, changes.getRows(), group);
-    }
-    columns.copyValues(
-        IntStream.range(0, getGroupCount()).toArray(), 0, getGroupCount(), changes, 0);
-    changes.getRows().commitRows(getGroupCount());
+    appendChanges(IntStream.range(0, getGroupCount()).toArray(), 0, getGroupCount(), changes);
     return changes;
+  }
+
+  /** Appends the changes of {@code groups[from, to)}. */
+  void appendChanges(int[] groups, int from, int to, ChangeBatch output) {
+    RowBatch rows = output.getRows();
+    int rowShift = rows.reserveRows(to - from) - from;
+    for (int index = from; index < to; index++) {
+      int group = groups[index];
+      positions.copyPosition(group, (int) vnodes.getValue(group), output, rowShift + index);
+      keys.copyKey(group, definition, rows, rowShift + index);
+    }
+    columns.copyValues(groups, from, to, output, rowShift + from);
+    rows.commitRows(to - from);
   }
 }

@@ -4,6 +4,8 @@ import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.VnodeProgress;
 import io.epochlog.client.stream.SinkTaskFailure;
 import io.epochlog.core.id.Epoch;
+import io.epochlog.rpc.proto.ReportSinkTaskRequest;
+import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.SinkTaskProgress;
 import io.epochlog.rpc.proto.TruncationPoints;
 import java.util.ArrayList;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Confined to the reader loop.
  */
 sealed interface Committer
-    permits TransactionalCommitter, CombiningCommitter, CoordinatedCommitter {
+    permits TransactionalCommitter, CombiningCommitter, CoordinatedCommitter, BucketCommitter {
   /** Receives the outcome of a committer's calls. */
   interface Listener {
     /** The sink holds every row below {@code points}. */
@@ -80,6 +82,12 @@ sealed interface Committer
 
   /** Records that the sink has failed a call without rows. */
   default void recordOutage() {}
+
+  /** Adds this committer's own fields to a report of the sink task. */
+  default void completeReport(ReportSinkTaskRequest.Builder report) {}
+
+  /** Takes this committer's own fields of the response to a report. */
+  default void applyResponse(ReportSinkTaskResponse response) {}
 
   /** Frees what outlives connections. The sink task gets no further one. */
   default void closeCommitter() {}

@@ -20,6 +20,7 @@ import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.worker.shuffle.ShuffleTransport;
 import io.epochlog.worker.sink.backlog.CombinerPool;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -49,6 +50,7 @@ public final class ReaderHost {
   private final ReaderContext context;
   private final ConnectorThreads threads;
   private final CombinerPool combiners;
+  private final ShuffleTransport transport;
   private final Map<SinkTaskId, SinkTaskController> sinkTasksById = new LinkedHashMap<>();
   private final Map<String, SinkClients> clientsBySinkId = new HashMap<>();
 
@@ -66,6 +68,7 @@ public final class ReaderHost {
       ReaderOptions options,
       ConnectorRegistry connectors,
       SegmentSchedule segments,
+      Function<Endpoint, ShuffleTransport> transportFactory,
       Consumer<Throwable> failureHandler) {
     this.runtime = runtime;
     this.worker = worker;
@@ -83,6 +86,7 @@ public final class ReaderHost {
             SHARED_FRAME_BYTES);
     threads = new ConnectorThreads(loop);
     combiners = new CombinerPool(context, runtime);
+    transport = transportFactory.apply(endpoint);
   }
 
   /**
@@ -123,7 +127,8 @@ public final class ReaderHost {
             sinkTask,
             new TaskSink(sinkTask, () -> sinkCreator.apply(sinkTask), connectors, runtime, threads),
             clients.reporter(),
-            combiners);
+            combiners,
+            transport);
     controller.startSinkTask();
     return controller;
   }

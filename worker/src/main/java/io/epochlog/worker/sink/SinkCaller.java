@@ -49,7 +49,8 @@ final class SinkCaller {
     void produceRows(DecodeStep.RowConsumer sink) throws SinkException;
   }
 
-  private interface Write {
+  /** A blocking call that writes. */
+  interface Write {
     void callSink(SinkConnection connection) throws SinkException;
   }
 
@@ -206,6 +207,17 @@ final class SinkCaller {
           }
           return Objects.requireNonNull(connection)
               .writeChanges(producer.apply(appliedLimitBytes / LEASE_BYTES_PER_CHANGE_BYTE));
+        });
+  }
+
+  /** Adds what the query has already produced to the open transaction. */
+  CompletableFuture<Boolean> writeOutput(Write write) {
+    return runTransactionTask(
+        Stage.STAGE_SINK_WRITE,
+        "write",
+        () -> {
+          write.callSink(Objects.requireNonNull(connection));
+          return true;
         });
   }
 

@@ -2,7 +2,6 @@ package io.epochlog.worker.sink;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochlog.client.connector.CombiningRule;
 import io.epochlog.client.connector.ProgressUpdate;
 import io.epochlog.client.connector.StoreIdentity;
 import io.epochlog.client.connector.VnodeProgress;
@@ -16,13 +15,13 @@ import io.epochlog.rpc.proto.ReportSinkTaskRequest;
 import io.epochlog.rpc.proto.ReportSinkTaskResponse;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
+import io.epochlog.worker.shuffle.ShuffleTransport;
 import io.epochlog.worker.sink.backlog.CombinerPool;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +102,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   private final TaskSink sink;
   private final SinkTaskReporter reporter;
   private final RowRateLimiter rateLimiter;
-  private final CombinerPool combiners;
+  private final CommitterFactory committers;
   private final Backoff backoff;
   private final Backoff stoppedBackoff;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
@@ -147,17 +146,18 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   private boolean hasUnreachableHost;
 
   SinkTaskController(
-      SinkTask sinkTask, TaskSink sink, SinkTaskReporter reporter, CombinerPool combiners) {
-    this.combiners = combiners;
+      SinkTask sinkTask,
+      TaskSink sink,
+      SinkTaskReporter reporter,
+      CombinerPool combiners,
+      ShuffleTransport transport) {
     this.sinkTask = sinkTask;
     this.sink = sink;
     this.reporter = reporter;
     loop = sinkTask.getLoop();
     rateLimiter = new RowRateLimiter(loop);
-    committer =
-        sinkTask.assignment().getSink().getCoordinated()
-            ? new CoordinatedCommitter(sinkTask, rateLimiter, this)
-            : new TransactionalCommitter(sinkTask, sinkTask.getCommitInterval(), rateLimiter, this);
+    committers = new CommitterFactory(sinkTask, sink, combiners, transport, rateLimiter);
+    committer = committers.createCommitter(this);
     backoff = sinkTask.context().createBackoff();
     Duration stoppedDelay = sinkTask.getOptions().stoppedRetryDelay();
     stoppedBackoff = new Backoff(stoppedDelay, stoppedDelay, sinkTask.context().random());
@@ -230,6 +230,7 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
               ? SinkTaskState.SINK_TASK_RUNNING
               : SinkTaskState.SINK_TASK_STARTING);
     }
+    committer.completeReport(report);
     return report.build();
   }
 
@@ -247,7 +248,8 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     sink.getUsage()
         .setConnectionShare(response.hasConnectionShare() ? response.getConnectionShare() : 1);
     sinkTask.log().getObservedCheckpoints().confirmCheckpoints(report.getObservedCheckpointsList());
-    combiners.setRunsEnabled(response.getRunsEnabled());
+    committers.combiners().setRunsEnabled(response.getRunsEnabled());
+    committer.applyResponse(response);
     rateLimiter.setRowsPerSecond(response.getRowsPerSecond());
     sinkTask.log().setMaxHistoricalReadBytes(response.getMaxHistoricalReadBytes());
     if (state instanceof Delivering
@@ -338,7 +340,9 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
   }
 
   private void advanceState() {
-    selectCommitter();
+    if (directive != Directive.TERMINATE) {
+      committer = committers.followRule(committer, state instanceof AwaitingVerdict, this);
+    }
     yieldConnection();
     boolean isRetryDue = loop.getNanoTime() - retryNanos >= 0;
     boolean shouldRun = directive == Directive.RUN && isRetryDue;
@@ -373,24 +377,6 @@ final class SinkTaskController implements SinkTaskReporter.Member, Committer.Lis
     retryNanos = loop.getNanoTime() + delayNanos;
     loop.schedule(Duration.ofNanos(delayNanos), this::advanceState);
     disconnectSink();
-  }
-
-  /** A sink's rule is known before its first claim, and a claim may withdraw it. */
-  private void selectCommitter() {
-    // Combined tables cannot end at the sequences of a verdict.
-    Optional<CombiningRule> rule =
-        sink.findCombiningRule().filter(_ -> !sinkTask.assignment().hasCurrentConnector());
-    if (rule.isPresent()
-        && committer instanceof TransactionalCommitter
-        && directive != Directive.TERMINATE) {
-      committer = new CombiningCommitter(sinkTask, rule.get(), combiners, rateLimiter, sink, this);
-    } else if (rule.isEmpty()
-        && committer instanceof CombiningCommitter
-        && state instanceof AwaitingVerdict) {
-      committer.closeCommitter();
-      committer =
-          new TransactionalCommitter(sinkTask, sinkTask.getCommitInterval(), rateLimiter, this);
-    }
   }
 
   /** A sink that cannot be created has never opened the target. */

@@ -60,6 +60,7 @@ final class TaskSink {
   private volatile boolean hasLockConflicts;
   private volatile boolean requiresKeyOrder;
   private volatile boolean acceptsKeysInAnyOrder;
+  private volatile boolean commitsVnodesTogether;
   private volatile boolean claimRecorded;
   private volatile boolean hasAcceptedClaim;
   private volatile boolean areCommitsSettled;
@@ -149,6 +150,10 @@ final class TaskSink {
     return acceptsKeysInAnyOrder;
   }
 
+  boolean commitsVnodesTogether() {
+    return commitsVnodesTogether;
+  }
+
   void recordDemand(MemoryDemand demand) {
     minLeaseBytes = ConnectionMemory.computeMinLeaseBytes(demand);
   }
@@ -169,6 +174,7 @@ final class TaskSink {
     if (current == null) {
       current = sinkCreator.get();
       acceptsKeysInAnyOrder = current.acceptsKeysInAnyOrder();
+      commitsVnodesTogether = current.commitsVnodesTogether();
       combiningRule = Objects.requireNonNull(current.getCombiningRule());
       requiresKeyOrder = current.getInputRequirements().contains(InputRequirement.KEY_ORDER);
       sink = current;

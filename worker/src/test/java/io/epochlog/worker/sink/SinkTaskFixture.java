@@ -26,6 +26,7 @@ import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.SinkTaskState;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.WorkerIdentity;
+import io.epochlog.worker.shuffle.DirectTransport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,6 +108,7 @@ abstract class SinkTaskFixture {
               options,
               ConnectorRegistry.load(),
               segments,
+              endpoint -> new DirectTransport(endpoint, "worker:1", "worker:1"),
               failures::add);
     }
     if (!sinks.contains(target)) {

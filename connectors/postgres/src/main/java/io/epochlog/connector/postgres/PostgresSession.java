@@ -28,7 +28,6 @@ import io.epochlog.connector.postgres.table.Relation;
 import io.epochlog.connector.postgres.table.ServerErrors;
 import io.epochlog.connector.postgres.table.TableGuard;
 import io.epochlog.connector.postgres.table.TemporaryTables;
-import io.epochlog.connector.postgres.table.TransactionLock;
 import io.epochlog.connector.postgres.table.TransactionPrologue;
 import io.epochlog.connector.postgres.table.UniqueKey;
 import io.epochlog.connector.postgres.write.AggregateWriter;
@@ -463,9 +462,7 @@ final class PostgresSession implements SqlSession {
         requireNonNull(prologue)
             .executeStatements(
                 progressUpdate,
-                options.sql().spansVnodes()
-                    ? TransactionLock.buildTableLockCall(table)
-                    : hazards.transactionLock().buildLockCalls(claim.sinkId()));
+                hazards.transactionLock().buildLockCalls(options.sql(), table, claim.sinkId()));
     errors.setMayQuoteRows(true);
     return start;
   }

@@ -21,6 +21,11 @@ import java.util.Set;
 /** Creates sinks of type {@code postgres}. */
 public final class PostgresSinkFactory implements SinkFactory {
   @Override
+  public boolean canShardByGroupKey() {
+    return true;
+  }
+
+  @Override
   public String getType() {
     return "postgres";
   }

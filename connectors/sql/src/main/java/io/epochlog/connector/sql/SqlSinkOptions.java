@@ -149,6 +149,11 @@ public record SqlSinkOptions(
     return aggregation != null && aggregation.spansVnodes();
   }
 
+  /** See {@link Aggregation#shardsByGroupKey}. */
+  public boolean shardsByGroupKey() {
+    return aggregation != null && aggregation.shardsByGroupKey();
+  }
+
   /** Returns whether a stored value depends on the order of its key's rows, which is checked. */
   public boolean keepsLastRow() {
     return mode == WriteMode.UPSERT || (isGrouped && hasLatestValueColumn());

@@ -214,7 +214,8 @@ final class KeySpaceOwnership {
             !hasEnded,
             writer.record().getShardCount(),
             describeKeys(),
-            writer.record().getSinkId());
+            writer.record().getSinkId(),
+            writer.record().getShardKeyList());
     Optional<String> input =
         accepted.isPresent()
             ? rules.findAddedReplay(
@@ -225,7 +226,7 @@ final class KeySpaceOwnership {
             : rules.findReplayedInput(other, job.getSpec(), SharingRules.listSplitIds(job));
     if (input.isPresent()
         || accepted.isPresent()
-        || !SharingRules.needsFixedShards(context.sink())) {
+        || !SharingRules.needsSameShards(context.sink())) {
       return input.map(
           name ->
               OwnershipChecks.describeReplay(
@@ -246,7 +247,9 @@ final class KeySpaceOwnership {
   private void checkPredecessors(List<RecordedWriter> others, List<VnodeProgress> start)
       throws SinkException {
     for (RecordedWriter other : others) {
-      if (!isSameLog(other) || context.adoption().getReplayPermitCount() > 0) {
+      if (!isSameLog(other)
+          || !OwnershipChecks.hasComparableProgress(claim, other.record())
+          || context.adoption().getReplayPermitCount() > 0) {
         continue;
       }
       List<VnodeProgress> own = ValkeyConnection.readProgress(client, progressKey, claim.vnodes());
@@ -286,12 +289,7 @@ final class KeySpaceOwnership {
             : CountLayouts.findSeparateCountsKey(
                 client, options, claim, context.catalog().listJobs());
     WriterRecord record =
-        WriterRecord.newBuilder()
-            .setSinkId(sinkId)
-            .setSinkName(context.sink().getName())
-            .setLogId(claim.logId().toString())
-            .setJobName(context.job().getName())
-            .setShardIndex(claim.shardIndex())
+        OwnershipChecks.describeWriter(claim)
             .setShardCount(context.sink().getShardCount())
             .setTableName(keySpace.prefix())
             .setInputDigest(OwnershipChecks.computeDigest(job))

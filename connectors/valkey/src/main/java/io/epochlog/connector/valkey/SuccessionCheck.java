@@ -8,6 +8,7 @@ import io.epochlog.client.ownership.OwnershipChecks;
 import io.epochlog.client.ownership.OwnershipContext;
 import io.epochlog.client.ownership.ShardListCheck;
 import io.epochlog.client.ownership.SharingRules;
+import io.epochlog.rpc.GroupSharding;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -69,7 +70,9 @@ record SuccessionCheck(
       throws SinkException {
     List<PredecessorSink> replaced =
         claim.predecessors().stream()
-            .takeWhile(sink -> sink.kind().isReplaced() && hasSamePrefix(sink))
+            .takeWhile(
+                sink ->
+                    sink.kind().isReplaced() && hasSamePrefix(sink) && hasComparableProgress(sink))
             .toList();
     if (replaced.isEmpty() || start.stream().allMatch(VnodeProgress::isMissing)) {
       return start;
@@ -152,6 +155,11 @@ record SuccessionCheck(
                   newest.get().describeSink()),
           SharingRules.ROWS_MOVED_OPTION);
     }
+  }
+
+  private boolean hasComparableProgress(PredecessorSink sink) {
+    return GroupSharding.listShardKey(sink.options().toSpec()).isEmpty()
+        != GroupSharding.isEnabled(getContext().sink());
   }
 
   private boolean hasSamePrefix(PredecessorSink sink) {

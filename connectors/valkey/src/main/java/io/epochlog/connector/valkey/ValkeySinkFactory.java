@@ -11,6 +11,11 @@ import java.util.stream.Collectors;
 /** The sink type {@code valkey}, which also writes to Redis. */
 public final class ValkeySinkFactory implements SinkFactory {
   @Override
+  public boolean canShardByGroupKey() {
+    return true;
+  }
+
+  @Override
   public String getType() {
     return "valkey";
   }

@@ -6,6 +6,7 @@ import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.OrderBarriers;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.proto.ClaimReport;
 import io.epochlog.rpc.proto.ClaimVerdict;
 import io.epochlog.rpc.proto.ErrorCode;
@@ -13,6 +14,7 @@ import io.epochlog.rpc.proto.FormerSinkMessage;
 import io.epochlog.rpc.proto.RewindSinkRequest;
 import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.rpc.proto.StoreIdentityMessage;
+import java.util.Collections;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Function;
@@ -135,7 +137,7 @@ public final class ClaimReview {
     } else if (verdict.hasStopReason()) {
       claims.recordContradiction(vnodes);
       if (needsSequenceLimit()) {
-        claims.limitSequences(vnodes, log.getSaved().getSequences(vnodes));
+        claims.limitSequences(vnodes, sink.listStoredSequences(log.getSaved(), vnodes));
       }
       if (findReplacement().isPresent()) {
         claims.cancelFailover(vnodes);
@@ -186,6 +188,7 @@ public final class ClaimReview {
             .or(this::findAmbiguousTimeline)
             .or(this::findRowsOfLostCheckpoints)
             .or(this::findLostCommits)
+            .or(this::findReplayOfBuckets)
             .or(this::findUnorderedRewind)
             .or(this::findReplayInAnotherDatabase)
             .or(this::findReplayWithAnotherProgressTable)
@@ -200,7 +203,16 @@ public final class ClaimReview {
                   + formatCommand())
           .build();
     }
-    return streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent()
+    boolean hasGap = streamVnodesBehind(sink.getRetention().getReleased()).findAny().isPresent();
+    if (hasBuckets()) {
+      VnodeRange all = log.getAllVnodes();
+      return hasGap
+          ? result
+              .setSkipTo(GroupSharding.convertPoints(sink.getReleasedPoints(all), vnodes))
+              .build()
+          : result.setAccepted(sink.getTruncationPoints(all)).build();
+    }
+    return hasGap
         ? result.setSkipTo(sink.getReleasedPoints(vnodes)).build()
         : result
             .setAccepted(sink.getTruncationPoints(vnodes))
@@ -294,7 +306,7 @@ public final class ClaimReview {
   /** After a restore of the whole cluster, only such a claim shows that checkpoints were lost. */
   private Optional<String> findRowsBeyondLog() {
     return level.isAtLeast(FeatureLevel.V0_5)
-        ? findRowsBeyond(log.getSaved()::getSequence)
+        ? findRowsBeyond(vnode -> sink.getStoredSequence(log.getSaved(), vnode))
         : Optional.empty();
   }
 
@@ -359,6 +371,17 @@ public final class ClaimReview {
         ("the sink is behind the retained rows: %s were released; restore a later state, or to"
                 + " continue without the missing rows run: %s --accept-gap")
             .formatted(describeDistance(expired.getAsInt(), released), formatCommand()));
+  }
+
+  /** The owners of buckets deliver rows only with the sink's present options. */
+  private Optional<String> findReplayOfBuckets() {
+    return hasBuckets()
+            && sink.getOptionHistory()
+                .isBeforeEnd(vnodes, claim, sink.getTruncated().getTotalRows())
+        ? Optional.of(
+            "the sink lacks rows that were committed before its table or column_names changed; to deliver them with the present options, run: %s --current-options"
+                .formatted(formatCommand()))
+        : Optional.empty();
   }
 
   /** Nothing has kept the sink tasks without lost commits from writing a moved key's later rows. */
@@ -432,8 +455,7 @@ public final class ClaimReview {
       return;
     }
     updateOptionHistory();
-    sink.getRetention()
-        .rewindVnodes(streamVnodesBehind(sink.getCommitted()).toArray(), this::isHeld);
+    rewindVnodes();
     claims.recordVerification(vnodes);
     if (isIdentified()) {
       claims.setStore(vnodes, found);
@@ -442,6 +464,24 @@ public final class ClaimReview {
         sink.getReaders().endGeneration();
       }
     }
+  }
+
+  /** A bucket that is behind lacks rows of every vnode. */
+  private void rewindVnodes() {
+    int[] behind = streamVnodesBehind(sink.getCommitted()).toArray();
+    if (hasBuckets() && behind.length > 0) {
+      long sequence = Collections.min(claim.getNextSequencesList());
+      sink.getRetention()
+          .rewindVnodes(
+              IntStream.range(0, log.getAllVnodes().end()).toArray(),
+              (positions, _) -> sequence >= positions.getCounters().getTotalRows());
+    } else {
+      sink.getRetention().rewindVnodes(behind, this::isHeld);
+    }
+  }
+
+  private boolean hasBuckets() {
+    return GroupSharding.isEnabled(sink.getSpec());
   }
 
   private void updateOptionHistory() {
@@ -453,7 +493,8 @@ public final class ClaimReview {
       history.recordRestoredProgress(shardIndex);
     }
     SinkSpec claimed = history.getAssignedSpec(shard, sink.getSpec());
-    if (history.recordClaim(shard, vnodes, claim, sink.getSpec(), sink.getCommitted())) {
+    if (history.recordClaim(
+        shard, vnodes, claim, sink.getSpec(), sink.convertPositions(sink.getCommitted()))) {
       sink.getReaders().endGeneration();
     }
     history.recordTableId(shardIndex, claimed, claim, rewind.getTrustTarget());
@@ -468,7 +509,8 @@ public final class ClaimReview {
       return claim.getTableRowCount() >= sink.countRows(positions);
     }
     return claim.getNextSequencesCount() == 0
-        || claim.getNextSequences(vnode - vnodes.start()) >= positions.getSequence(vnode);
+        || claim.getNextSequences(vnode - vnodes.start())
+            >= sink.getStoredSequence(positions.getCounters(), vnode);
   }
 
   private String describeDistance(int vnode, VnodePositions positions) {
@@ -479,11 +521,12 @@ public final class ClaimReview {
     return claim.hasTableRowCount()
         ? "the table holds %d rows of this sink, but %d"
             .formatted(claim.getTableRowCount(), sink.countRows(positions))
-        : "vnode %d is at sequence %d, but rows below %d"
+        : "%s %d is at sequence %d, but rows below %d"
             .formatted(
+                hasBuckets() ? "bucket" : "vnode",
                 vnode,
                 claim.getNextSequences(vnode - vnodes.start()),
-                positions.getSequence(vnode));
+                sink.getStoredSequence(positions.getCounters(), vnode));
   }
 
   /**

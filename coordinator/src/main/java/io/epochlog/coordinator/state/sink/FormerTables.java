@@ -83,9 +83,12 @@ public final class FormerTables {
     for (int vnode = 0; vnode < version.getEndSequencesCount(); vnode++) {
       long end =
           version.getEndSequences(vnode) == OptionHistory.UNKNOWN_END
-              ? sink.getCommitted().getSequence(vnode)
+              ? sink.getStoredSequence(sink.getTruncated(), vnode)
               : version.getEndSequences(vnode);
-      table.addEndSequences(end > sink.getRetention().getReleased().getSequence(vnode) ? end : 0);
+      table.addEndSequences(
+          end > sink.getStoredSequence(sink.getRetention().getReleased().getCounters(), vnode)
+              ? end
+              : 0);
     }
     return table.build();
   }

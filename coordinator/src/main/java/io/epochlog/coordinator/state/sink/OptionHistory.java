@@ -203,6 +203,21 @@ public final class OptionHistory {
     return false;
   }
 
+  /**
+   * Returns whether a bucket of {@code claim} lacks rows that were committed in a former version.
+   */
+  boolean isBeforeEnd(VnodeRange buckets, ClaimReport claim, long truncatedSequence) {
+    for (Version version : versions) {
+      for (int index = 0; index < claim.getNextSequencesCount(); index++) {
+        long end = version.endSequences[buckets.start() + index];
+        if (claim.getNextSequences(index) < (end == UNKNOWN_END ? truncatedSequence : end)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Follows an accepted claim that has found another progress table than the previous one. */
   void recordRestoredProgress(int shardIndex) {
     versions.forEach(version -> version.restores.recordRestore(shardIndex));

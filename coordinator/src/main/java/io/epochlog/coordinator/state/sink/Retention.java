@@ -176,9 +176,15 @@ public final class Retention {
     }
   }
 
-  /** Applies {@code command}, and releases rows only of the vnodes that are {@code verified}. */
+  /**
+   * Applies {@code command}, and releases rows only of the vnodes that are {@code verified}.
+   *
+   * @param hasBuckets whether each vnode's confirmation is that of a bucket, which has rows of all
+   *     vnodes
+   */
   @StateMachineOnly
-  public void advanceTime(AdvanceRetention command, JobSpec job, IntPredicate verified) {
+  public void advanceTime(
+      AdvanceRetention command, JobSpec job, IntPredicate verified, boolean hasBuckets) {
     for (Confirmation confirmation : command.getConfirmationsList()) {
       VnodeRange vnodes = VnodeRanges.fromMessage(confirmation.getVnodes());
       for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
@@ -205,12 +211,13 @@ public final class Retention {
               ? snapshot.getTimeMs()
               : getStartTimeMillis(snapshot);
       long dueMillis = startMillis + (needsSpace ? guaranteedMillis : retentionMillis);
-      releaseSnapshot(
-          snapshot,
-          command,
+      IntPredicate isDue =
           verified.and(
               vnode ->
-                  confirmedTimesMillis[vnode] >= dueMillis || (needsSpace && healthy.get(vnode))));
+                  confirmedTimesMillis[vnode] >= dueMillis || (needsSpace && healthy.get(vnode)));
+      if (!hasBuckets || streamVnodes().allMatch(isDue)) {
+        releaseSnapshot(snapshot, command, isDue);
+      }
     }
     while (!snapshots.isEmpty() && isReleased(decodeSnapshot(snapshots.getFirst()), command)) {
       snapshots.removeFirst();

@@ -15,6 +15,7 @@ import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.SinkId;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.JobRetention;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.VnodeRanges;
@@ -31,6 +32,7 @@ import io.epochlog.rpc.proto.TableProgressMessage;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.rpc.proto.UpdateSinkRequest;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -153,7 +155,11 @@ public final class SinkState {
 
   /** Returns whether a store at {@code sequence} has only rows that a predecessor has written. */
   boolean isInherited(int vnode, long sequence) {
-    return inheritedSequences.length > 0 && sequence <= inheritedSequences[vnode];
+    return inheritedSequences.length > 0
+        && sequence
+            <= (GroupSharding.isEnabled(spec)
+                ? Arrays.stream(inheritedSequences).sum()
+                : inheritedSequences[vnode]);
   }
 
   public SinkId getId() {
@@ -250,6 +256,26 @@ public final class SinkState {
     return committed.getCounters();
   }
 
+  /** Returns the sequence that the store has for {@code vnode} when it is at {@code position}. */
+  long getStoredSequence(VnodeCounters position, int vnode) {
+    return GroupSharding.isEnabled(spec) ? position.getTotalRows() : position.getSequence(vnode);
+  }
+
+  /** Returns the sequences that the store has for {@code range} when it is at {@code position}. */
+  public List<Long> listStoredSequences(VnodeCounters position, VnodeRange range) {
+    return IntStream.range(range.start(), range.end())
+        .mapToObj(vnode -> getStoredSequence(position, vnode))
+        .toList();
+  }
+
+  /** Returns {@code positions} with the sequences that the store has there. */
+  VnodePositions convertPositions(VnodePositions positions) {
+    VnodeRange all = positions.getAllVnodes();
+    return GroupSharding.isEnabled(spec)
+        ? new VnodePositions(GroupSharding.convertPoints(positions.copyPoints(all), all))
+        : positions;
+  }
+
   VnodePositions getCommitted() {
     return committed;
   }
@@ -341,6 +367,13 @@ public final class SinkState {
   /** Returns a view of the sequences at which the sink was added. */
   public List<Long> getStartingSequences(VnodeRange range) {
     return Longs.asList(startingSequences).subList(range.start(), range.end());
+  }
+
+  /** Returns the sequences that the first claim of {@code range} stores. */
+  public List<Long> listInitialProgress(VnodeRange range) {
+    return GroupSharding.isEnabled(spec)
+        ? Collections.nCopies(range.getSize(), startingRowCount)
+        : getStartingSequences(range);
   }
 
   /** Returns a copy of the truncation points of {@code range}. */
@@ -441,7 +474,10 @@ public final class SinkState {
     VnodeRange vnodes = new VnodeRange(start, start + size);
     if (!optionHistory.isEmpty()
         && optionHistory.recordTruncation(
-            claims.getShardRange(vnodes), vnodes, committed, retention.getReleased())) {
+            claims.getShardRange(vnodes),
+            vnodes,
+            convertPositions(committed),
+            convertPositions(retention.getReleased()))) {
       readers.endGeneration();
     }
   }

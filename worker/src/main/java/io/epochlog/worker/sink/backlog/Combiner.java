@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>On each event its owner calls {@link #updatePosition}, uses the backlog if the combiner {@link
  * #isAtBoundary}, and then calls {@link #resumeReading}.
  */
-public final class Combiner {
+public final class Combiner implements CombinerPool.Tenant {
   /** The smallest transaction is one vnode. PostgreSQL needs about 10 s for this many changes. */
   public static final long MAX_TABLE_CHANGE_COUNT = 1 << 19;
 
@@ -399,7 +399,8 @@ public final class Combiner {
     }
   }
 
-  long getAllocatedBytes() {
+  @Override
+  public long getAllocatedBytes() {
     return allocatedBytes;
   }
 

@@ -38,6 +38,12 @@ public final class CombinerPool {
   record TableKind(
       String sinkId, long historyId, ObservedCheckpoints checkpoints, TableDefinition definition) {}
 
+  /** What holds combined rows. */
+  public interface Tenant {
+    /** Returns the heap that its rows take. */
+    long getAllocatedBytes();
+  }
+
   private record ParkedVnode(TableKind kind, int vnode) {}
 
   private final ReaderContext context;
@@ -45,6 +51,7 @@ public final class CombinerPool {
   private final Supplier<Executor> executor;
   private final Map<ParkedVnode, VnodeBacklog> parked = new HashMap<>();
   private final Set<Combiner> combiners = new LinkedHashSet<>();
+  private final Set<Tenant> tenants = new LinkedHashSet<>();
   private long parkedBytes;
   private boolean areRunsEnabled;
   private ScheduledTask expiry = () -> {};
@@ -86,8 +93,18 @@ public final class CombinerPool {
     return context;
   }
 
-  Executor getExecutor() {
+  public Executor getExecutor() {
     return executor.get();
+  }
+
+  /** Gives {@code tenant} a share of the memory. */
+  public void addTenant(Tenant tenant) {
+    tenants.add(tenant);
+  }
+
+  /** Gives the share of {@code tenant} to the others. */
+  public void removeTenant(Tenant tenant) {
+    tenants.remove(tenant);
   }
 
   /**
@@ -96,6 +113,7 @@ public final class CombinerPool {
    */
   CombinedBacklog addCombiner(Combiner combiner, TableKind kind, TruncationPoints start) {
     combiners.add(combiner);
+    addTenant(combiner);
     VnodeRange vnodes = VnodeRanges.fromMessage(start.getVnodes());
     List<VnodeBacklog> backlogs = new ArrayList<>();
     for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
@@ -112,6 +130,7 @@ public final class CombinerPool {
 
   void removeCombiner(Combiner combiner, TableKind kind, List<VnodeBacklog> backlogs) {
     combiners.remove(combiner);
+    removeTenant(combiner);
     for (VnodeBacklog backlog : backlogs) {
       if (backlog.hasChanges()) {
         parked.put(new ParkedVnode(kind, backlog.getVnode()), backlog);
@@ -123,17 +142,17 @@ public final class CombinerPool {
   }
 
   /**
-   * Returns the most heap that the tables of {@code combiner} may take: an equal share, or half of
+   * Returns the most heap that the tables of {@code tenant} may take: an equal share, or half of
    * what the others leave.
    */
-  long computeLimitBytes(Combiner combiner) {
+  public long computeLimitBytes(Tenant tenant) {
     long totalBytes = context.memory().getIdleHeapBytes();
-    long usedBytes = combiners.stream().mapToLong(Combiner::getAllocatedBytes).sum();
+    long usedBytes = tenants.stream().mapToLong(Tenant::getAllocatedBytes).sum();
     if (usedBytes + parkedBytes > totalBytes) {
       discardParkedTables();
     }
     return Math.max(
-        totalBytes / combiners.size(), (totalBytes - usedBytes + combiner.getAllocatedBytes()) / 2);
+        totalBytes / tenants.size(), (totalBytes - usedBytes + tenant.getAllocatedBytes()) / 2);
   }
 
   private void discardParkedTables() {

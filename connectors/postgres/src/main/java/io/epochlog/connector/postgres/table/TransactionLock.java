@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres.table;
 
+import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.Statements;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.core.id.SinkId;
@@ -55,16 +56,6 @@ public final class TransactionLock {
 
   private final ConflictPeriod rowLockTimeoutPeriod = new ConflictPeriod();
 
-  /**
-   * Returns the expression that serializes the transactions of all sinks whose groups in {@code
-   * table} span vnodes. A frequent group would serialize them too, but with deadlocks. The server
-   * grants the lock in the order of the requests.
-   */
-  public static String buildTableLockCall(TableName table) {
-    return "pg_advisory_xact_lock(%d, %s::oid::integer)"
-        .formatted(TABLE_LOCK_CLASS, TransactionPrologue.buildRegclass(table));
-  }
-
   public synchronized void recordDeadlock() {
     deadlockPeriod.recordConflict();
   }
@@ -84,8 +75,22 @@ public final class TransactionLock {
         || !Statements.hasRow(connection, "SELECT WHERE " + buildFreeFlagCondition(sinkId));
   }
 
-  /** Returns the expressions that the next transaction selects before it writes rows. */
-  public synchronized String buildLockCalls(SinkId sinkId) {
+  /**
+   * Returns the expressions that the next transaction selects before it writes rows.
+   *
+   * <p>Groups that span vnodes take the lock of {@code table}, which the server grants in the order
+   * of the requests. A frequent group would serialize them too, but with deadlocks. The owners of
+   * hash buckets share that lock, until one has deadlocked with another job's.
+   */
+  public synchronized String buildLockCalls(
+      SqlSinkOptions options, TableName table, SinkId sinkId) {
+    if (options.spansVnodes() || options.shardsByGroupKey()) {
+      return "pg_advisory_xact_lock%s(%d, %s::oid::integer)"
+          .formatted(
+              options.spansVnodes() || deadlockPeriod.isActive() ? "" : "_shared",
+              TABLE_LOCK_CLASS,
+              TransactionPrologue.buildRegclass(table));
+    }
     long lockKey = sinkId.value().getLeastSignificantBits();
     if (deadlockPeriod.isActive()) {
       return "pg_try_advisory_lock(%d), pg_advisory_xact_lock(%d)"

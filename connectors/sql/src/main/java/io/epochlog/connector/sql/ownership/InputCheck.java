@@ -176,7 +176,7 @@ final class InputCheck {
     SharingRules.OtherWriter other = found.get();
     Optional<String> input =
         context.rules().findReplayedInput(other, job.getSpec(), SharingRules.listSplitIds(job));
-    if (input.isPresent() || !SharingRules.needsFixedShards(context.sink())) {
+    if (input.isPresent() || !SharingRules.needsSameShards(context.sink())) {
       return input.map(name -> describeReplay(writer, name));
     }
     if (writer.isRecorded()
@@ -204,6 +204,10 @@ final class InputCheck {
       return Optional.of(
           "%s already writes table %s, which would get each row twice"
               .formatted(writer.describeSink(), location.table()));
+    }
+    if (!OwnershipChecks.hasComparableProgress(claim, writer.record())) {
+      // The coordinator has compared their epochs.
+      return Optional.empty();
     }
     Map<Integer, VnodeProgress> startByVnode =
         new HashMap<>(Maps.uniqueIndex(start, VnodeProgress::vnode));
@@ -242,7 +246,8 @@ final class InputCheck {
                     isWriting,
                     writer.record().getShardCount(),
                     "table " + location.table(),
-                    writer.getSinkId().toString()));
+                    writer.getSinkId().toString(),
+                    writer.record().getShardKeyList()));
   }
 
   private String describeReplay(TableWriter writer, String input) {

@@ -460,12 +460,7 @@ public final class TableOwnership {
       JobRecord job, List<WriterRows.Row> ownRows, KeyTableTakeover.Decision decision)
       throws SQLException {
     TableName table = location.table();
-    return WriterRecord.newBuilder()
-        .setSinkId(claim.sinkId().toString())
-        .setSinkName(claim.ownershipContext().orElseThrow().sink().getName())
-        .setLogId(claim.logId().toString())
-        .setJobName(job.getSpec().getName())
-        .setShardIndex(claim.shardIndex())
+    return OwnershipChecks.describeWriter(claim)
         .setShardCount(options.shardCount())
         .setSchemaName(
             Objects.equals(table.schema(), location.progressTable().schema())

@@ -11,6 +11,7 @@ import io.epochlog.connector.sql.KeyOrderOptions;
 import io.epochlog.connector.sql.SqlSinkOptions;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.progress.ProgressStore;
+import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.KeyVersions;
 import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.proto.JobRecord;
@@ -82,6 +83,7 @@ public final class KnownSinks {
               .setShardCount(
                   predecessor.options().getList("url").size()
                       + predecessor.options().getList("path").size())
+              .addAllShardKey(GroupSharding.listShardKey(predecessor.options().toSpec()))
               .addAllTableIds(predecessor.tableIds());
       findVersionColumn(predecessor.options())
           .map(
@@ -126,6 +128,7 @@ public final class KnownSinks {
             .setLogId(job.getLogId())
             .setJobName(job.getSpec().getName())
             .setShardCount(target.getSpec().getShardCount())
+            .addAllShardKey(GroupSharding.listShardKey(target.getSpec().getConnector()))
             .addAllTableIds(target.getTableIdsList());
     findVersionColumn(sinkOptions)
         .map(

@@ -73,7 +73,9 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
   default boolean requiresKeyOrder() {
     SqlSinkOptions options = getSqlOptions();
     return (options.keepsLastRow() && !options.keyOrder().hasVersion())
-        || (options.mode() != WriteMode.APPEND && options.shardCount() > 1);
+        || (options.mode() != WriteMode.APPEND
+            && options.shardCount() > 1
+            && !options.shardsByGroupKey());
   }
 
   @Override
@@ -123,6 +125,11 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
   @Override
   default boolean acceptsKeysInAnyOrder() {
     return getSqlOptions().mode() != WriteMode.UPSERT;
+  }
+
+  @Override
+  default boolean commitsVnodesTogether() {
+    return true;
   }
 
   @Override

@@ -77,7 +77,7 @@ public record WindowLayout(
         columns.stream().filter(column -> column.statistic().isEmpty()).toList(),
         columns.stream().filter(column -> column.statistic().isPresent()).toList(),
         new Schema(storedColumns, QueryPlans.listGroupKey(plan)),
-        new Aggregation(merged, aggregation.spansVnodes()));
+        new Aggregation(merged, aggregation.spansVnodes(), aggregation.shardsByGroupKey()));
   }
 
   /** Returns the aggregates of the query's result, in order. */

@@ -12,7 +12,9 @@ import io.epochlog.connector.sql.TableColumn;
 import io.epochlog.connector.sql.TableName;
 import io.epochlog.connector.sql.dialect.SqlSession;
 import io.epochlog.connector.sql.progress.ProgressStore;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
+import io.epochlog.rpc.GroupSharding;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -21,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -199,22 +202,28 @@ public final class DeadLetterTable {
 
   private Map<Integer, long[]> readStoredSequences() throws SQLException {
     Map<Integer, LongStream.Builder> builders = new HashMap<>();
+    // A bucket has rows of every vnode, and its sequence is none of theirs.
+    boolean hasBuckets =
+        claim
+            .ownershipContext()
+            .filter(context -> GroupSharding.isEnabled(context.sink()))
+            .isPresent();
+    VnodeRange vnodes = hasBuckets ? new VnodeRange(0, VnodeRange.MAX_VNODE_COUNT) : claim.vnodes();
+    IntToLongFunction firstSequences = hasBuckets ? _ -> 0 : progress::getClaimedSequence;
     Statements.visitRows(
         connection,
-        "SELECT _vnode, _seq FROM %s WHERE sink_id IN (%s) AND _vnode >= ? AND _vnode < ? AND _seq >= ?"
+        "SELECT _vnode, _seq FROM %s WHERE sink_id IN (%s) AND _vnode >= ? AND _vnode < ? AND _seq >= ? AND _epoch > ?"
             .formatted(table, joinSinkIds()),
         letter -> {
           int vnode = letter.getInt(1);
-          if (letter.getLong(2) >= progress.getClaimedSequence(vnode)) {
+          if (letter.getLong(2) >= firstSequences.applyAsLong(vnode)) {
             builders.computeIfAbsent(vnode, _ -> LongStream.builder()).add(letter.getLong(2));
           }
         },
-        claim.vnodes().start(),
-        claim.vnodes().end(),
-        IntStream.range(claim.vnodes().start(), claim.vnodes().end())
-            .mapToLong(progress::getClaimedSequence)
-            .min()
-            .orElse(0));
+        vnodes.start(),
+        vnodes.end(),
+        IntStream.range(vnodes.start(), vnodes.end()).mapToLong(firstSequences).min().orElse(0),
+        hasBuckets ? progress.getFirstClaimedEpoch() : 0);
     return Map.copyOf(
         Maps.transformValues(builders, builder -> builder.build().sorted().toArray()));
   }
