@@ -13,7 +13,7 @@ locate_aot_cache() {
   # ZGC needs a cache without compressed references.
   aot_variant=node
   if [[ $1 == *+UseZGC* || $1 == *few-cores.options* ]]; then aot_variant=few-cores; fi
-  # Some builds of JDK 25 accept the cache of a replaced jar, so its name depends on their contents.
+  # The JVM compares only the sizes and times of the jars, so the name depends on their contents.
   local checksum
   checksum=$(cd "$library_directory" &&
     { echo ./*.jar && cksum "$java_home/release" "$options_directory"/*.options epochlog-*.jar; } |

@@ -12,7 +12,7 @@ In 0.5.0 a restart of the readers read the whole backlog again: 2.7 times the ca
 | A successor asks every blob node for runs | Not built. That is 26,000 requests for 240 sink tasks, and one frozen node delays all. A node also cannot tell whether a run's checkpoints have survived a restore. |
 | Files under leases on two blob nodes, listed in the leader's memory | Chosen. No command changed, and a lost catalog is published again within 5 s. |
 
-The price is that a change of leader while a sink task is down loses its runs, as does a restart of the whole cluster. The leader accepts a publication only with checkpoints that its log has, so a restore from a backup needs no further rule.
+A change of leader while a sink task was down then lost its runs, which one machine with both roles causes by itself. So the leader now also passes new sections through Raft, at most 128 KiB a second, into a cache of 8 MiB that no snapshot has. Blob nodes that republish runs would have needed the sections' metadata and a new periodic message. A member that has restarted since lacks older entries until the next runs. The leader accepts a publication only with checkpoints that its log has, so a restore from a backup needs no further rule.
 
 A table stays in memory after its *snapshot* is written. Replacing every table with a run would have been simpler, but runs are evicted when disks fill, which is at the end of a long outage, and 0.5.0 would then have been faster.
 
@@ -27,6 +27,7 @@ One thread, 35 sections of 28,000 changes over 176,000 keys, in ns for a change:
 - **Any order for all aggregates.** Seed 189 of the scenario `runs` showed that hash ranges break the sinks' contract of log order. A vnode that exceeds the memory is now merged once for each window of sequences, whose bounds come from the first hash range as a sample.
 - **Windows for every sink, size-tiered merges and appends of 64 KiB.** Keys at 18 times the memory took 130 s, with 1.3 writes a key: the runs were not written by the end of the outage, and each window read all sections again. Four changes together gave 64 s and 1.00 writes; their shares were not measured. SQL aggregates accept any order. Sections are merged only at 48, or at 1.5M changes. Appends are 8 times as large. Sorting uses buckets, and copying one loop for each column.
 - **Committing adopted runs at once** wrote most keys twice, 765 changes for 400 keys in `CombinedRunsTest`, because rows of the last 10 s do not count as a catch-up. A successor now first reads up to the head of its adoption.
+- **Deleting the passes.** Without runs, at feature level 0.5 or on full disks, keys beyond the memory were hardly combined: 13,900 writes for 800 keys in `CombiningTest`. Narrow passes are back for that case, with under 2,400. The simulator's memory is rarely that short, so 600 seeds of four scenarios also ran with runs disabled and a limit of 3,000 bytes; none failed.
 
 ## Steady progress
 
@@ -51,12 +52,13 @@ The ratio is 1.30, against an aim of 1.25. The two runs had load averages of abo
 | Runs, `--restart-readers` | 12.1; 18.5, whose second half overlapped the start of a full build |
 | Runs, no restart | 4.9 |
 
-**The aim of 1.5 times is missed, at 2.4 times or more, and these runs show no clear gain.** The cause is not established. In the slower run the sink was still `starting` after about 5 s, had committed under a tenth after 10 s, and two thirds after 15 s. The suspects are the JVMs' start and compilation, for which an ahead-of-time cache gained 3 s in the earlier study, and the rows after the last snapshot, which may be twice the keys. The bytes read from runs and from the log were not recorded, so that is the first thing to measure.
+The cause was mostly the [start of the JVMs](restart-of-all-workers.md), which has later figures.
+
+With 128 MiB of heap, 83 MB stay live, and merges allocate 320 MB/s. The collector then takes 45% of the worker's CPU time, and pauses it for about an eighth of the time. The server needs 127 core-seconds instead of 103, probably because a slice of 512 KiB has too few keys to visit index pages in order. Runs that are sorted by key would remove that, but a range of skewed keys has no bound on its memory.
 
 A sink that keeps up sends one request when a task starts, and writes no byte; `CombinedRunsTest` and `RunsModelIT` assert that. In an outage of 26M narrow rows over 2.5M keys, snapshots wrote 505 MB to all nodes, beside the log's 1,140 MB.
 
 ## Open
 
 - A backlog without runs, such as a new sink's, has lost the [pipelined passes](pipelined-catch-up.md), and writes snapshots while it is read. That was not timed, nor was an upsert whose vnode needs windows.
-- Without runs, at feature level 0.5 or on full disks, keys beyond the memory are hardly combined: 13,900 writes for 16,000 rows over 800 keys in `CombiningTest`, where passes made under 2,400.
 - `RepeatEstimator` still stops at keys of about 30 times the memory, although runs could go further.

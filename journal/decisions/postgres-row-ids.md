@@ -54,4 +54,8 @@ Each change by itself:
 
 ## What remains
 
-The buffer table's lookup, the page and the row are three or four cache misses, about a fifth of the profile. A fetch by `ctid` also makes one `lseek`, about 3%. Huge pages for the server were not tested. A catch-up was not timed in a cluster, nor was the rule for statements below 1% of hits. After a minute, the cache still misses the rare keys of this input.
+The buffer table's lookup, the page and the row are three or four cache misses, about a fifth of the profile. A fetch by `ctid` also makes one `lseek`, about 3%. Huge pages for the server were not tested. After a minute, the cache still misses the rare keys of this input.
+
+A later profile at 8,400 to 9,400 ns a row was flat: pruning about 18%, the buffer table 10%, the index 10%, the kernel 9%, and fetching the row 6%. Transactions' fixed costs are a tenth, so fewer statements or smaller progress rows cannot give the missing 28%. `commit_interval: 900ms` does not reach 6,000 ns either, and the manual of 0.5.0 promises a commit at every epoch, so the default stays. Pruning each page after exactly 18 updates, instead of at random, might save 9% by extrapolation. Several workers that share pages would then leave enough dead rows to start an autovacuum, so it was not built.
+
+In a catch-up, where keys do not repeat, a key cost the server 9.2 µs at the median shard of the full-size run, and 8.7 µs on one machine. `CatchUpFaultIT` kills workers, sessions and the server, and rewrites the table, during updates by `ctid`.
