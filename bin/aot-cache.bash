@@ -13,11 +13,12 @@ locate_aot_cache() {
   # ZGC needs a cache without compressed references.
   aot_variant=node
   if [[ $1 == *+UseZGC* || $1 == *few-cores.options* ]]; then aot_variant=few-cores; fi
-  # The JVM compares only the sizes and times of the jars, so the name depends on their contents.
+  # Before 25.0.4 the JDK accepts the cache of replaced or moved jars (JDK-8377932), so the name has
+  # to tell them apart.
   local checksum
   checksum=$(cd "$library_directory" &&
-    { echo ./*.jar && cksum "$java_home/release" "$options_directory"/*.options epochlog-*.jar; } |
-    cut -d' ' -f1,2 | cksum) || return 1
+    { pwd && wc -c ./*.jar && cksum "$java_home/release" "$options_directory"/*.options epochlog-*.jar; } |
+    cksum) || return 1
   aot_cache=$library_directory/$aot_variant-${checksum%% *}.aot
   if [[ ! -f $aot_cache && ! -w $library_directory ]]; then
     # systemd sets CACHE_DIRECTORY.

@@ -25,7 +25,7 @@ On one core a worker is ready after 2.2 s instead of 2.8 to 3.1; that includes t
 |---|---|
 | When | A worker of an installation trains after 60 s, at the lowest priority, and as the first victim of the kernel's OOM killer. So no first start and no short test waits, and a checkout never trains unless asked. Training takes 30 s of CPU time. |
 | What | A cluster on loopback with a SQLite sink, an outage and merges. The classes of the other connectors are only loaded. picocli's class files are too old to be cached. |
-| Outdated | The name has a checksum of our jars, the other jars' names, the option files and the JDK's release file. |
+| Outdated | Before 25.0.4 the JDK does not check the jars at all (JDK-8377932), and would run the old classes after an upgrade. So the name has a checksum of the directory, our jars, the other jars' names and sizes, the option files and the JDK's release file. |
 | Damaged or refused | The JVM checks a CRC, for 0.07 s with the larger cache, and starts without it. The background process then replaces it. |
 | Collector | ZGC has no compressed references, so few-core machines have a cache of their own. |
 

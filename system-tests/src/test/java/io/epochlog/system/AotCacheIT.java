@@ -8,10 +8,11 @@ import com.google.common.io.MoreFiles;
 import io.epochlog.cli.cluster.LocalNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -40,11 +41,18 @@ class AotCacheIT {
             .collect(MoreCollectors.onlyElement());
     assertThat(listMappedFiles(home)).contains(cache.toString());
 
-    Path options = home.resolve("jvm/node.options");
-    String originalOptions = Files.readString(options);
-    Files.writeString(options, "# Another release\n", StandardOpenOption.APPEND);
+    Path jar = home.resolve("lib/epochlog-cli.jar");
+    Path originalJar = Files.move(jar, home.resolve("original.jar"));
+    try (FileSystem entries = FileSystems.newFileSystem(Files.copy(originalJar, jar))) {
+      Files.writeString(entries.getPath("patch"), "another release");
+    }
     assertThat(listMappedFiles(home)).doesNotContain(".aot");
-    Files.writeString(options, originalOptions);
+    Files.move(originalJar, jar, StandardCopyOption.REPLACE_EXISTING);
+
+    Path movedHome = Files.move(home, home.resolveSibling("moved"));
+    assertThat(listMappedFiles(movedHome)).doesNotContain(".aot");
+    Files.move(movedHome, home);
+    assertThat(listMappedFiles(home)).contains(cache.toString());
 
     try (RandomAccessFile file = new RandomAccessFile(cache.toFile(), "rw")) {
       file.seek(file.length() / 8);
