@@ -44,7 +44,8 @@ public final class FormatsCommand implements Callable<Integer> {
   private enum Input {
     JSONL,
     KAFKA_JSON,
-    KAFKA_AVRO
+    KAFKA_AVRO,
+    KAFKA_PROTOBUF
   }
 
   @Parameters(
@@ -134,15 +135,21 @@ public final class FormatsCommand implements Callable<Integer> {
       String source =
           "type: kafka, bootstrap_servers: '%s', topic: %s, end: latest"
               .formatted(topic.getServers(), topic.getName());
-      if (input == Input.KAFKA_AVRO) {
-        int id = registry.registerSchema("events", "AVRO", AvroRecords.formatSchema(schema));
-        fillTopic(
-            topic,
-            shape,
-            values -> SchemaRegistryServer.addHeader(id, AvroRecords.encodeRecord(values)));
-        source += ", format: avro, schema_registry: {url: '" + registry.getUrl() + "'}";
-      } else {
+      if (input == Input.KAFKA_JSON) {
         fillTopic(topic, shape, values -> shape.encodeJson(schema, values));
+      } else {
+        boolean isAvro = input == Input.KAFKA_AVRO;
+        int id =
+            isAvro
+                ? registry.registerSchema("events", "AVRO", AvroRecords.formatSchema(schema))
+                : registry.registerSchema(
+                    "events", "PROTOBUF", ProtobufRecords.formatSchema(schema));
+        Function<List<Object>, byte[]> encoder =
+            isAvro ? AvroRecords::encodeRecord : ProtobufRecords::encodeRecord;
+        fillTopic(topic, shape, encoder.andThen(data -> SchemaRegistryServer.addHeader(id, data)));
+        source +=
+            ", format: %s, schema_registry: {url: '%s'}"
+                .formatted(isAvro ? "avro" : "protobuf", registry.getUrl());
       }
       runRounds(clusters, shape, input, source);
     }
