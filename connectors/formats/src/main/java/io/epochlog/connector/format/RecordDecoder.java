@@ -99,19 +99,14 @@ public final class RecordDecoder {
       }
     }
     UnavailableValues unavailableValues = format.getDebezium().unavailableValues();
-    int row = firstRow;
-    try {
-      for (; row < firstRow + run.getCount(); row++) {
-        unavailableValues.checkRow(output, row);
-        output.getVnodes()[row] = keyHasher.computeVnode(output, row, vnodes);
-      }
-    } catch (InputException _) {
-      // The method for one record reports it.
+    int endRow = unavailableValues.findPlaceholderRow(output, firstRow, firstRow + run.getCount());
+    for (int row = firstRow; row < endRow; row++) {
+      output.getVnodes()[row] = keyHasher.computeVnode(output, row, vnodes);
     }
-    Arrays.fill(output.getOperationCodes(), firstRow, row, Operation.INSERT.getCode());
-    Arrays.fill(output.getSequences(), firstRow, row, 0);
-    output.commitRows(row - firstRow);
-    return row - firstRow;
+    Arrays.fill(output.getOperationCodes(), firstRow, endRow, Operation.INSERT.getCode());
+    Arrays.fill(output.getSequences(), firstRow, endRow, 0);
+    output.commitRows(endRow - firstRow);
+    return endRow - firstRow;
   }
 
   /** Returns null unless the record is a change event with a new row. */

@@ -47,16 +47,35 @@ final class UnavailableValues {
             .toList();
   }
 
-  /** Throws if {@code data[start, end)} is a placeholder. */
-  void checkValue(byte[] data, int start, int end) {
-    if (end - start < placeholder.length) {
-      return;
+  /**
+   * Returns the first of the rows {@code [fromRow, toRow)} with a placeholder, or {@code toRow}.
+   */
+  int findPlaceholderRow(RowBatch rows, int fromRow, int toRow) {
+    int endRow = toRow;
+    for (int index = 0; index < rows.getSchema().getColumnCount(); index++) {
+      ColumnVector column = rows.getColumn(index);
+      int[] offsets = column.getOffsets();
+      for (int row = fromRow; column.getLongVectorCount() == 0 && row < endRow; row++) {
+        if (offsets[row + 1] - offsets[row] >= placeholder.length
+            && isPlaceholder(column.getData(), offsets[row], offsets[row + 1])) {
+          endRow = row;
+        }
+      }
     }
+    return endRow;
+  }
+
+  private boolean isPlaceholder(byte[] data, int start, int end) {
     boolean isPlaceholder = Arrays.equals(data, start, end, placeholder, 0, placeholder.length);
     for (byte[] json : jsonPlaceholders) {
       isPlaceholder |= Arrays.equals(data, start, end, json, 0, json.length);
     }
-    if (isPlaceholder) {
+    return isPlaceholder;
+  }
+
+  /** Throws if {@code data[start, end)} is a placeholder. */
+  void checkValue(byte[] data, int start, int end) {
+    if (end - start >= placeholder.length && isPlaceholder(data, start, end)) {
       throw new InputException(
           "the event lacks this unchanged TOAST value; for later events, set REPLICA IDENTITY FULL on the table or enable Debezium's reselect post processor");
     }

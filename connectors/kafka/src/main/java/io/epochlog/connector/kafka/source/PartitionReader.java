@@ -62,6 +62,7 @@ final class PartitionReader {
   private final String splitId;
   private final RecordHandler handler;
   private final RunConverter runs;
+  private final @Nullable ParallelConverter parallel;
   private final PendingDeadLetters letters;
   private final PartitionHistory history;
   private final TopicGuard guard;
@@ -151,6 +152,7 @@ final class PartitionReader {
             ? endOffset
             : Math.min(endOffset, TopicState.getOrZero(stageEnds, partition));
     runs = new RunConverter(handler.getConverter(), split, partition, limitOffset, placement);
+    parallel = handler.createParallelConverter(partition, split.vnodes());
   }
 
   String getSplitId() {
@@ -273,6 +275,9 @@ final class PartitionReader {
       inputBytes += chunk.getMemoryBytes();
       recordCount += chunk.getRecordCount() + 1;
       fetcher.removeChunk(requireNonNull(queue));
+      if (parallel != null) {
+        parallel.finishChunk(chunk, queue.peekChunk() != null, queue::listLaterChunks);
+      }
       recordIndex = 0;
       PartitionPosition end = chunk.getEnd();
       moveTo(
@@ -291,6 +296,9 @@ final class PartitionReader {
     if (queue != null) {
       fetcher.closeQueue(queue);
       queue = null;
+    }
+    if (parallel != null) {
+      parallel.cancelConversions();
     }
   }
 
@@ -442,6 +450,7 @@ final class PartitionReader {
     int firstIndex = recordIndex;
     followsNewGap = recordKeys != null && recordKeys.followsNewGap(partition, chunk.getEnd());
     decoderError = null;
+    RowBatch converted = parallel == null ? null : parallel.findRows(chunk);
     try {
       while (hasRecord(chunk)
           && output.getRowCount() < rowCountLimit
@@ -449,7 +458,8 @@ final class PartitionReader {
         int count =
             followsNewGap
                 ? 0
-                : runs.appendRun(chunk, recordIndex, output, rowCountLimit, valueBytesLimit);
+                : runs.appendRun(
+                    chunk, recordIndex, converted, output, rowCountLimit, valueBytesLimit);
         if (count == 0 && !convertRecord(chunk, output)) {
           break;
         }

@@ -11,6 +11,7 @@ import io.epochlog.connector.text.JsonObjectParser;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.core.schema.Schema;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +23,12 @@ final class RecordHandler {
   private static final Logger LOG = LoggerFactory.getLogger(RecordHandler.class);
 
   private final KafkaOptions options;
+  private final Schema schema;
   private final RecordConverter converter;
 
   RecordHandler(Schema schema, KafkaOptions options) {
     this.options = options;
+    this.schema = schema;
     converter = new RecordConverter(schema, options);
   }
 
@@ -62,6 +65,18 @@ final class RecordHandler {
         throw e;
       }
     }
+  }
+
+  /** Returns null for change events, whose conversion depends on earlier records. */
+  @Nullable ParallelConverter createParallelConverter(int partition, VnodeRange vnodes) {
+    return options.format().hasChangeEvents()
+        ? null
+        : new ParallelConverter(
+            schema,
+            partition,
+            vnodes,
+            () -> new RecordConverter(schema, options),
+            ParallelConverter.PROCESS_PERMITS);
   }
 
   RecordConverter getConverter() {

@@ -438,6 +438,22 @@ class KafkaSourceTest extends SourceContract {
   }
 
   @Test
+  void keepsTheOrderOfABacklogThatSeveralCoresConvert() throws Exception {
+    SourceSetup setup = createTopic(1).setOption("tombstones", "skip");
+    List<ProducerRecord<String, String>> records = new ArrayList<>();
+    for (int id = 0; id < 60_000; id++) {
+      records.add(topic.createRecord(0, null, formatRow(id) + " ".repeat(300)));
+      if (id % 2500 == 0) {
+        records.add(topic.createRecord(0, "1", null));
+      }
+    }
+    topic.sendRecords(records);
+
+    assertThat(openReader(setup.createSource(SCHEMA)).pollRows(60_000).getLongs(0))
+        .isEqualTo(LongStream.range(0, 60_000).boxed().toList());
+  }
+
+  @Test
   void acceptsValuesAsProducersWriteThem() throws Exception {
     String longName = "x".repeat(10 << 20);
     Source source =

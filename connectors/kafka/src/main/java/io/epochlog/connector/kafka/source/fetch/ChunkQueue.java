@@ -1,9 +1,12 @@
 package io.epochlog.connector.kafka.source.fetch;
 
+import com.google.common.collect.Iterators;
 import io.epochlog.client.connector.SplitError;
 import io.epochlog.connector.kafka.source.topic.OpenTransaction;
 import io.epochlog.connector.kafka.source.topic.PartitionPosition;
 import io.epochlog.connector.kafka.source.topic.TransactionOutcomes;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -146,6 +149,17 @@ public final class ChunkQueue {
   public @Nullable RecordChunk peekChunk() {
     QueuedChunk first = chunks.peek();
     return first == null ? null : first.chunk();
+  }
+
+  /** Returns at most {@code maxCount} of the chunks that follow the first. */
+  public List<RecordChunk> listLaterChunks(int maxCount) {
+    Iterator<QueuedChunk> iterator = chunks.iterator();
+    Iterators.advance(iterator, 1);
+    List<RecordChunk> later = new ArrayList<>();
+    while (later.size() < maxCount && iterator.hasNext()) {
+      later.add(iterator.next().chunk());
+    }
+    return later;
   }
 
   RecordChunk removeChunk() {

@@ -117,6 +117,17 @@ public final class RecordConverter {
     }
   }
 
+  /** Like {@link #appendRow}, but returns false for a record without a value or its content. */
+  public boolean tryAppendInsert(
+      int partition, RecordChunk chunk, int index, RowBatch output, VnodeRange vnodes) {
+    SourceRecord record = getRecord(partition, chunk, index);
+    if (chunk.getEntry(index).isOmitted() || decoder.isTombstone(record)) {
+      return false;
+    }
+    decoder.appendValue(record, output, vnodes);
+    return true;
+  }
+
   /** See {@link RecordDecoder#supportsRuns}. */
   public boolean supportsRuns() {
     return decoder.supportsRuns();
