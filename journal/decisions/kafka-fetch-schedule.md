@@ -50,6 +50,6 @@ One reader of a backlog of 1.5M Avro rows, with the check of placement and the n
 | And batches through a window, with shared chunk buffers | 881; 682; 680 | 947 |
 | And no copies for the placement check | Not timed | 716 |
 
-**No gain in time shows above the noise.** The profile had `readLong` as the largest leaf, which suggested the calls. The loop still takes 15 ns a field, a third of it in `RowBuilder`'s setters. It stays because it also covers booleans, bytes, timestamps, nulls and ignored fields. The next step is a setter for many columns at once.
+**No gain in time shows above the noise.** The profile had `readLong` as the largest leaf, which suggested the calls. The loop still takes 15 ns a field, a third of it in `RowBuilder`'s setters. It stays because it also covers booleans, bytes, timestamps, nulls and ignored fields. [Columnar parsers](columnar-parsers.md) followed.
 
-A hot partition is not parsed in parallel. One reader converts over a million Avro rows/s, or 600,000 to 900,000 of JSON, before their encoding; and a one-core worker could not gain.
+One reader then converted over a million Avro rows/s, or 600,000 to 900,000 of JSON, before their encoding.
