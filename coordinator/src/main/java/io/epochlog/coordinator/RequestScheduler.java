@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * answer, which bounds the queues. Confined to the loop.
  */
 final class RequestScheduler {
-  private static final int SINK_BATCH_COUNT = 32;
+  private static final int SINK_BATCH_COUNT = 64;
   private static final int QUERY_BATCH_COUNT = 2;
 
   /** Batches grow so that no request waits longer, which is far less than any session timeout. */
@@ -38,6 +38,10 @@ final class RequestScheduler {
 
   /** Returns a future that completes when {@code request} may be handled, if that is not now. */
   Optional<CompletableFuture<Void>> holdRequest(Request request) {
+    // Such a poll only waits for a commit, whose reply it would miss in the queue.
+    if (request.getPollLog().getAhead() && !term.isTakingOver()) {
+      return Optional.empty();
+    }
     return switch (request.getBodyCase()) {
       case POLL_LOG, REPORT_SINK_TASKS, REPORT_READER, ACQUIRE_READ_BUDGET, SYNC_RUNS ->
           sinkRequests.addRequest();

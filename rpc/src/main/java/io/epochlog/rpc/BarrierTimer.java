@@ -1,5 +1,6 @@
 package io.epochlog.rpc;
 
+import com.google.common.primitives.Longs;
 import io.epochlog.core.runtime.EventLoop;
 import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.proto.PollWriterResponse;
@@ -12,6 +13,12 @@ import java.util.function.LongConsumer;
 
 /** Starts each barrier that a writer's polls announce, when it is due. Confined to its loop. */
 public final class BarrierTimer {
+  /** Two machines' clocks drift apart by far less than one part in this many. */
+  private static final int DRIFT_DIVISOR = 2_000;
+
+  /** Bounds the error after the leader's clock has stood still, as on a suspended machine. */
+  private static final long MAX_CORRECTION_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final EventLoop loop;
   private final long firstEpoch;
   private final LongConsumer onBarrier;
@@ -22,6 +29,12 @@ public final class BarrierTimer {
 
   /** When the barrier after {@link #announcedEpoch} is expected. */
   private long unannouncedDueNanos;
+
+  /** The leader's clock, and the time on both clocks at which it sent the last response. */
+  private long clockId;
+
+  private long clockMicros;
+  private long sentNanos;
 
   /** {@code onBarrier} gets the last epoch that is due, and must end all segments through it. */
   public BarrierTimer(EventLoop loop, long firstEpoch, LongConsumer onBarrier) {
@@ -54,6 +67,7 @@ public final class BarrierTimer {
 
   /** Schedules the barriers of {@code response}, and starts those that are due. */
   public void applyResponse(PollWriterResponse response) {
+    estimateSendTime(response);
     long epoch = response.getBarrierEpoch() - response.getEarlierBarrierDelaysUsCount();
     addBarrier(epoch - 1, 0);
     for (long delayMicros : response.getEarlierBarrierDelaysUsList()) {
@@ -61,9 +75,26 @@ public final class BarrierTimer {
     }
     addBarrier(epoch, response.getBarrierDelayUs());
     announcedEpoch = Math.max(announcedEpoch, epoch);
-    unannouncedDueNanos =
-        loop.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(response.getNextBarrierInMs());
+    unannouncedDueNanos = sentNanos + TimeUnit.MILLISECONDS.toNanos(response.getNextBarrierInMs());
     startDueBarriers();
+  }
+
+  /**
+   * A response after a commit queues behind those of other workers. The fastest earlier response
+   * shows by how much, so that all writers end their segments at nearly the same time.
+   */
+  private void estimateSendTime(PollWriterResponse response) {
+    long elapsedNanos = TimeUnit.MICROSECONDS.toNanos(response.getClockUs() - clockMicros);
+    long latestNanos = sentNanos + elapsedNanos + Math.abs(elapsedNanos) / DRIFT_DIVISOR;
+    long nowNanos = loop.getNanoTime();
+    boolean isComparable = clockId != 0 && response.getClockId() == clockId;
+    sentNanos =
+        nowNanos
+            - (isComparable
+                ? Longs.constrainToRange(nowNanos - latestNanos, 0, MAX_CORRECTION_NANOS)
+                : 0);
+    clockId = response.getClockId();
+    clockMicros = response.getClockUs();
   }
 
   /** A response can only be late, so the earliest time of a barrier is the most exact. */
@@ -71,7 +102,7 @@ public final class BarrierTimer {
     if (epoch > startedEpoch && epoch >= firstEpoch) {
       dueNanosByEpoch.merge(
           epoch,
-          loop.getNanoTime() + TimeUnit.MICROSECONDS.toNanos(delayMicros),
+          sentNanos + TimeUnit.MICROSECONDS.toNanos(delayMicros),
           (known, added) -> known - added <= 0 ? known : added);
     }
   }

@@ -9,7 +9,7 @@ import java.time.Duration;
 /**
  * The scenario for coordinators with too little CPU time. Each message costs so much that a
  * <em>round</em>, one message from every node, takes up to twice the worker timeout, and the leader
- * fails.
+ * fails or loses a spurious election.
  */
 final class LeaderOverload implements WorkerFaults.Script {
   /** From this many workers on, a leader uses the periods of a large cluster. */
@@ -22,8 +22,18 @@ final class LeaderOverload implements WorkerFaults.Script {
   private static final int DETECTION_ROUND_COUNT = 80;
 
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(15);
+
+  /** A real leader resigns after an election timeout and one tick without a majority. */
+  private static final int MAX_STEP_DOWN_MILLIS = 700;
+
   private static final int ROW_BYTES = 20;
   private static final long MAX_SETTLED_CHECKPOINT_MILLIS = 1_000;
+
+  private final boolean hasSpuriousElection;
+
+  LeaderOverload(boolean hasSpuriousElection) {
+    this.hasSpuriousElection = hasSpuriousElection;
+  }
 
   @Override
   public void runFault(SimulatedCluster cluster, LastingFaults faults, SteadyLoad load) {
@@ -40,7 +50,10 @@ final class LeaderOverload implements WorkerFaults.Script {
     world.getJobs().getFirst().getSource().setFixedPaddingBytes(ROW_BYTES);
     limitCpuTime.run();
     faults.scheduleStep(
-        draws.drawMillis(1, 5000), () -> failLeader(cluster, faults, draws, limitCpuTime));
+        draws.drawMillis(1, 5000),
+        hasSpuriousElection
+            ? () -> cluster.consensus.startElection(MAX_STEP_DOWN_MILLIS)
+            : () -> failLeader(cluster, faults, draws, limitCpuTime));
     SteadyLoad.Period overloaded = load.runFor(overloadDuration);
     require(
         world,

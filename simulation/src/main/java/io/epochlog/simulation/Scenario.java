@@ -34,6 +34,7 @@ enum Scenario {
   SHUFFLE(FaultModel.SHUFFLE, false),
   ROLLBACK(FaultModel.ROLLBACK, false),
   OVERLOADED_LEADER(FaultModel.OVERLOADED_LEADER, false),
+  OVERLOADED_ELECTION(FaultModel.OVERLOADED_ELECTION, false),
   RAFT(FaultModel.RAFT, false);
 
   /** The cluster and the faults of a scenario. */
@@ -44,6 +45,7 @@ enum Scenario {
     WORKER_FAULT(4_000_000_000L),
     WORKER_SHORTAGE(4_500_000_000L),
     OVERLOADED_LEADER(4_750_000_000L),
+    OVERLOADED_ELECTION(4_760_000_000L),
     LATE_GROUPS(4_600_000_000L),
     LATE_WORKER(4_700_000_000L),
     SHORT_INTERVAL(4_800_000_000L),

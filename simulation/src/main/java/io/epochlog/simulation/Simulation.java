@@ -188,12 +188,12 @@ final class Simulation {
         world -> {
           switch (scenario) {
             case RAFT -> RaftSimulation.runSeed(world);
-            case OVERLOADED_LEADER ->
+            case OVERLOADED_LEADER, OVERLOADED_ELECTION ->
                 runScript(
                     world,
                     seed,
                     seed % 4 == 0 ? LeaderOverload.LARGE_WORKER_COUNT : SCRIPT_WORKER_COUNT,
-                    new LeaderOverload());
+                    new LeaderOverload(scenario == Scenario.OVERLOADED_ELECTION));
             case PLANNED_BARRIERS -> {
               // From 500 reports a second on, the followers relay.
               boolean hasRelays = seed % 2 == 0;

@@ -66,7 +66,7 @@ class SimulationTest {
       case SMALL_DISKS -> LongStream.range(0, 50);
       case BLOB_NODE_FAULT -> LongStream.range(0, 26);
       case WORKER_FAULT, LATE_WORKER -> LongStream.range(0, WorkerFaults.getKindCount());
-      case PLANNED_BARRIERS -> LongStream.range(0, 4);
+      case OVERLOADED_ELECTION, PLANNED_BARRIERS -> LongStream.range(0, 4);
       case OVERLOADED_LEADER -> LongStream.range(0, 8);
       case WORKER_SHORTAGE -> LongStream.range(0, 1);
       case SPARSE_JOB -> LongStream.range(0, 4L * SparseJobFaults.getKindCount());

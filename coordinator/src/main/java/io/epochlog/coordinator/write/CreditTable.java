@@ -28,6 +28,11 @@ public final class CreditTable {
     private long heldLimitBytes;
     private long grantedLimitBytes;
     private boolean isHolder;
+    private boolean isNew = true;
+
+    /** Whether it has become a holder again since its last grant. */
+    private boolean hasReturned;
+
     private boolean isBackpressured;
     private double shareBytes;
 
@@ -70,6 +75,9 @@ public final class CreditTable {
   /** The adopted holders that have not polled. */
   private long unknownCount;
 
+  /** The holders that have had no grant. */
+  private long newCount;
+
   /** The available bytes from which the holders' shares were computed, while those are current. */
   private OptionalLong dividedBytes = OptionalLong.empty();
 
@@ -79,11 +87,13 @@ public final class CreditTable {
 
   /** Sets the writers that share the credit. What any other holds no longer counts. */
   void setHolders(List<Account> accounts) {
+    accounts.forEach(account -> account.hasReturned |= !account.isHolder && !account.isNew);
     holders.forEach(account -> account.isHolder = false);
     holders = accounts;
     dividedBytes = OptionalLong.empty();
     holders.forEach(account -> account.isHolder = true);
     outstandingBytes = holders.stream().mapToLong(Account::getOutstandingBytes).sum();
+    newCount = holders.stream().filter(account -> account.isNew).count();
     unknownCount = holders.stream().filter(account -> account.adoptedBytes.isPresent()).count();
   }
 
@@ -127,6 +137,11 @@ public final class CreditTable {
     long limitBytes = computeLimit(account, availableBytes);
     updateAccount(account, account.storedBytes, Math.max(account.heldLimitBytes, limitBytes));
     account.grantedLimitBytes = limitBytes;
+    account.hasReturned = false;
+    if (account.isNew && account.isHolder) {
+      account.isNew = false;
+      newCount--;
+    }
     return limitBytes;
   }
 
@@ -135,10 +150,9 @@ public final class CreditTable {
     if (!account.isHolder) {
       return 0;
     }
-    long heldByOthersBytes = outstandingBytes - account.getOutstandingBytes();
     long creditBytes =
-        Math.min(computeShareBytes(account, availableBytes), availableBytes - heldByOthersBytes);
-    long limitBytes = account.storedBytes + Math.max(0, creditBytes);
+        Math.min(computeShareBytes(account, availableBytes), computeRoom(account, availableBytes));
+    long limitBytes = account.storedBytes + creditBytes;
     return unknownCount > 0 ? Math.min(limitBytes, account.heldLimitBytes) : limitBytes;
   }
 
@@ -146,6 +160,19 @@ public final class CreditTable {
   void recordStoredBytes(Account account, long byteCount) {
     checkArgument(byteCount >= 0, "byteCount is %s; expected at least 0", byteCount);
     updateAccount(account, account.storedBytes + byteCount, account.heldLimitBytes);
+  }
+
+  /**
+   * A holder keeps its credit even while others hold more than their shares. New holders divide the
+   * rest, so that none waits for a confirmation. What one held before may have been given away.
+   */
+  private long computeRoom(Account account, long availableBytes) {
+    long heldBytes = account.getOutstandingBytes();
+    long freeBytes = availableBytes - outstandingBytes;
+    if (account.hasReturned) {
+      return Math.max(0, heldBytes + freeBytes);
+    }
+    return heldBytes + Math.ceilDiv(Math.max(0, freeBytes), account.isNew ? newCount : 1);
   }
 
   private void setDemand(Account account, double byteCount) {

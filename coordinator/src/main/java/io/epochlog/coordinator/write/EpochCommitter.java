@@ -208,6 +208,8 @@ final class EpochCommitter {
       }
     }
     response
+        .setClockId(term.getFirstAssignmentVersion())
+        .setClockUs(Math.floorDiv(term.getLoop().getNanoTime(), 1_000))
         .setBarrierEpoch(lastEpoch)
         .setNeedsReport(!group.hasReported(lastEpoch))
         .setEarlierMissingReportCount(missingCount)

@@ -47,6 +47,27 @@ class CreditTableTest {
   }
 
   @Test
+  void lowersEachLimitOnlyToItsShareWhenTheRoomShrinks() {
+    credit.grantCredit(first, 1000);
+    credit.grantCredit(second, 1000);
+
+    assertThat(credit.grantCredit(first, 400)).isEqualTo(200);
+    assertThat(credit.grantCredit(second, 400)).isEqualTo(200);
+  }
+
+  @Test
+  void dividesTheCreditOfAReplacedWriterAmongItsSuccessors() {
+    credit.grantCredit(first, 900);
+    credit.grantCredit(second, 900);
+    CreditTable.Account left = new CreditTable.Account();
+    CreditTable.Account right = new CreditTable.Account();
+    credit.setHolders(List.of(first, left, right));
+
+    assertThat(credit.grantCredit(left, 900)).isEqualTo(225);
+    assertThat(credit.grantCredit(right, 900)).isEqualTo(225);
+  }
+
+  @Test
   void grantsNothingPastTheCapAndTheLastByteBelowIt() {
     assertThat(credit.grantCredit(first, -10)).isZero();
     assertThat(credit.grantCredit(first, 1)).isEqualTo(1);

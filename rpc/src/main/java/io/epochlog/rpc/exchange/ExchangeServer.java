@@ -209,6 +209,7 @@ public final class ExchangeServer implements RequestHandler {
     return response.toBuilder()
         .setPollWriter(
             poll.toBuilder()
+                .setClockUs(poll.getClockUs() + ageNanos / 1_000)
                 .clearEarlierBarrierDelaysUs()
                 .addAllEarlierBarrierDelaysUs(earlierDelaysMicros)
                 .setBarrierDelayUs(Math.max(0, poll.getBarrierDelayUs() - ageNanos / 1_000))

@@ -85,6 +85,11 @@ public final class ConsensusGroup {
 
   /** Deposes the leader, as a spurious election does. */
   public void startElection() {
+    startElection(3000);
+  }
+
+  /** The deposed leader goes on answering for up to {@code maxStepDownMillis}. */
+  public void startElection(int maxStepDownMillis) {
     List<ConsensusMember> candidates = listReachableMembers();
     if (2 * candidates.size() <= memberCount) {
       return;
@@ -97,7 +102,7 @@ public final class ConsensusGroup {
     uncommittedEntries.clear();
     if (leader != null) {
       world.recordCoverage(Coverage.LEADER_CHANGED);
-      leader.scheduleStepDown(draws.drawMillis(1, 3000));
+      leader.scheduleStepDown(draws.drawMillis(1, maxStepDownMillis));
     }
     leader = draws.drawElement(candidates);
     leader.scheduleTakeOver();
