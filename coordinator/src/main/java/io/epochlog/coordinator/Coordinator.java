@@ -183,8 +183,8 @@ public final class Coordinator
   }
 
   @Override
-  public String chooseRelay(int nodeHash) {
-    return leader == null ? "" : leader.chooseRelay(nodeHash);
+  public Response.Builder addRelay(int nodeHash, Response.Builder response) {
+    return leader == null ? response : leader.addRelay(nodeHash, response);
   }
 
   private Leader getLeader() {

@@ -29,7 +29,12 @@ final class RelayRouter {
   /** For a request that the leader does not hold. */
   private static final Duration PROMPT_TIMEOUT = Duration.ofMillis(200);
 
-  private static final Duration MAX_PROBE_DELAY = Duration.ofMinutes(1);
+  private static final Duration MAX_PROBE_DELAY = Duration.ofSeconds(4);
+
+  /** A leader that all nodes call directly may be saturated, and needs the relays most. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final long MAX_ALLOWANCE_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** A relay that fails after this time is probed again as soon as after its first failure. */
   private static final Duration STABLE_DURATION = Duration.ofSeconds(10);
@@ -61,6 +66,8 @@ final class RelayRouter {
   private long routeStartNanos;
   private boolean mayProbe = true;
   private long lastReplyNanos;
+  private long leaderDelayNanos;
+  private long probeDurationNanos;
   private boolean isCheckScheduled;
 
   RelayRouter(
@@ -92,6 +99,7 @@ final class RelayRouter {
         (reply, failure) -> {
           if (failure == null) {
             recordReply(request.getExchange(), reply.response().getExchange().getReceivedCount());
+            leaderDelayNanos = Duration.ofMillis(reply.response().getLeaderDelayMs()).toNanos();
             followAdvice(leader, reply.response().getRelayId());
           }
         });
@@ -129,9 +137,19 @@ final class RelayRouter {
 
   /** The leader holds confirmed calls, among them a heartbeat, or the node sends one soon. */
   private long getDeadlineNanos() {
-    return unconfirmedCalls.isEmpty()
-        ? lastReplyNanos + EXCHANGE_TIMEOUT.toNanos()
-        : unconfirmedCalls.element().deadlineNanos;
+    return computeAllowanceNanos()
+        + (unconfirmedCalls.isEmpty()
+            ? lastReplyNanos + EXCHANGE_TIMEOUT.toNanos()
+            : unconfirmedCalls.element().deadlineNanos);
+  }
+
+  /**
+   * The leader's own delay is no fault of the relay, and lasts until the other nodes use theirs.
+   */
+  private long computeAllowanceNanos() {
+    boolean isNewRoute = loop.getNanoTime() - routeStartNanos < STABLE_DURATION.toNanos();
+    return Math.min(
+        MAX_ALLOWANCE_NANOS, Math.max(leaderDelayNanos, isNewRoute ? 2 * probeDurationNanos : 0));
   }
 
   private CompletableFuture<Reply> sendToRelay(Route via, Request request, Duration timeout) {
@@ -175,15 +193,17 @@ final class RelayRouter {
 
   private void probeRoute(Route candidate) {
     mayProbe = false;
+    long startNanos = loop.getNanoTime();
     Request probe =
         Request.newBuilder().setProbeLeader(ProbeLeaderRequest.getDefaultInstance()).build();
-    sendToRelay(candidate, probe, EXCHANGE_TIMEOUT)
+    sendToRelay(candidate, probe, PROBE_TIMEOUT)
         .whenComplete(
             (reply, failure) -> {
               if (failure == null) {
                 reply.payload().release();
                 route = candidate;
                 routeStartNanos = loop.getNanoTime();
+                probeDurationNanos = routeStartNanos - startNanos;
               } else {
                 delayProbe();
               }

@@ -324,8 +324,8 @@ class ExchangeTest {
     public void releaseHeartbeatEarly(String workerId) {}
 
     @Override
-    public String chooseRelay(int nodeHash) {
-      return "";
+    public Response.Builder addRelay(int nodeHash, Response.Builder response) {
+      return response;
     }
 
     @Override

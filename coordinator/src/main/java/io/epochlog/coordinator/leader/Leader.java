@@ -118,9 +118,9 @@ public final class Leader {
     cluster.releaseHeartbeatEarly(workerId);
   }
 
-  /** Returns the follower that should relay for the node with {@code nodeHash}, or "". */
-  public String chooseRelay(int nodeHash) {
-    return relays.chooseRelay(nodeHash);
+  /** Names the follower that should relay for the node with {@code nodeHash}, if one should. */
+  public Response.Builder addRelay(int nodeHash, Response.Builder response) {
+    return relays.addRelay(nodeHash, response);
   }
 
   /** Returns how long a worker's heartbeat is held. */
@@ -280,6 +280,7 @@ public final class Leader {
     if (!term.isStopped()) {
       scheduleTick();
       term.advanceClock();
+      relays.recordTick();
       cluster.handleTick();
     }
   }

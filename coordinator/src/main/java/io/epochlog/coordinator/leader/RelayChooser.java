@@ -6,8 +6,10 @@ import io.epochlog.coordinator.term.WorkerRegistry;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.id.NodeId;
 import io.epochlog.rpc.proto.NodeStatus;
+import io.epochlog.rpc.proto.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Divides the nodes of a busy cluster among the followers, which relay their periodic requests. The
@@ -25,6 +27,14 @@ final class RelayChooser {
   /** The reports of a worker's jobs share exchanges, because barriers are aligned to 25 ms. */
   private static final int MAX_EXCHANGES_PER_SECOND = 40;
 
+  /** A relayed request waits for several of the leader's passes, each of which delays a tick. */
+  private static final int PASSES_PER_REPLY = 6;
+
+  /** The longest delay of a tick fades within a few times this many ticks. */
+  private static final int DECAY_TICK_COUNT = 50;
+
+  private static final long MAX_DELAY_MILLIS = 3_000;
+
   private final NodeId self;
   private final Term term;
   private final WorkerRegistry workers;
@@ -33,14 +43,40 @@ final class RelayChooser {
   private List<String> relayIds = List.of();
 
   private long reviewActiveNanos;
+  private long tickNanos;
+  private long peakTickDelayNanos;
 
   RelayChooser(NodeId self, Term term, WorkerRegistry workers) {
     this.self = self;
     this.term = term;
     this.workers = workers;
+    tickNanos = term.getLoop().getNanoTime();
   }
 
-  String chooseRelay(int nodeHash) {
+  void recordTick() {
+    long previousNanos = tickNanos;
+    tickNanos = term.getLoop().getNanoTime();
+    peakTickDelayNanos =
+        Math.max(
+            peakTickDelayNanos - peakTickDelayNanos / DECAY_TICK_COUNT,
+            tickNanos - previousNanos - term.getOptions().tickInterval().toNanos());
+  }
+
+  /** Nodes that left their relays because the leader is slow would make it slower. */
+  Response.Builder addRelay(int nodeHash, Response.Builder response) {
+    String relayId = chooseRelay(nodeHash);
+    return relayId.isEmpty()
+        ? response
+        : response
+            .setRelayId(relayId)
+            .setLeaderDelayMs(
+                (int)
+                    Math.min(
+                        MAX_DELAY_MILLIS,
+                        TimeUnit.NANOSECONDS.toMillis(PASSES_PER_REPLY * peakTickDelayNanos)));
+  }
+
+  private String chooseRelay(int nodeHash) {
     if (term.hasElapsed(0, FIRST_REVIEW_DELAY)
         && term.hasElapsed(reviewActiveNanos, REVIEW_INTERVAL)) {
       reviewActiveNanos = term.getActiveNanos();

@@ -53,8 +53,8 @@ public final class ExchangeServer implements RequestHandler {
     /** Returns how long a call may wait for a report, and a report's answer for the commit. */
     Duration getMaxCallDelay();
 
-    /** Returns the follower that should relay for the node with {@code nodeHash}, or "". */
-    String chooseRelay(int nodeHash);
+    /** Names the follower that should relay for the node with {@code nodeHash}, if one should. */
+    Response.Builder addRelay(int nodeHash, Response.Builder response);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ExchangeServer.class);
@@ -71,8 +71,11 @@ public final class ExchangeServer implements RequestHandler {
   /** A relay with workers sends batches far more often. */
   private static final Duration RELAY_CHECK_INTERVAL = Duration.ofMillis(100);
 
-  /** The checks for which a silent relay excuses its workers, who leave it within 400 ms. */
-  private static final int MAX_EXCUSED_CHECK_COUNT = 4;
+  /**
+   * The checks for which a silent relay excuses its workers, who leave it after 400 ms and the
+   * leader's delay.
+   */
+  private static final int MIN_EXCUSED_CHECK_COUNT = 4;
 
   private record Answer(long callId, Response response, long createdNanos) {}
 
@@ -121,8 +124,7 @@ public final class ExchangeServer implements RequestHandler {
 
   private Reply offerRelay(Reply reply, String nodeId) {
     return new Reply(
-        reply.response().toBuilder().setRelayId(host.chooseRelay(nodeId.hashCode())).build(),
-        reply.payload());
+        host.addRelay(nodeId.hashCode(), reply.response().toBuilder()).build(), reply.payload());
   }
 
   private Reply offerExchanges(Reply reply) {
@@ -243,6 +245,7 @@ public final class ExchangeServer implements RequestHandler {
     private @Nullable Session relay;
 
     private boolean isRelayCheckScheduled;
+    private long sentDelayMillis;
     private Duration maxDelay = Duration.ZERO;
     private long nextSequence;
     private long sweptSequence;
@@ -300,7 +303,8 @@ public final class ExchangeServer implements RequestHandler {
           () -> {
             if (nextSequence > sequence) {
               scheduleRelayCheck(0);
-            } else if (silentCheckCount < MAX_EXCUSED_CHECK_COUNT) {
+            } else if (silentCheckCount
+                < MIN_EXCUSED_CHECK_COUNT + sentDelayMillis / RELAY_CHECK_INTERVAL.toMillis()) {
               sessionsByClientId.values().stream()
                   .filter(session -> equals(session.relay) && !session.workerId.isEmpty())
                   .forEach(session -> host.recordExchange(session.workerId));
@@ -395,6 +399,7 @@ public final class ExchangeServer implements RequestHandler {
         return;
       }
       Reply reply = new Reply(takeAnswers());
+      sentDelayMillis = reply.response().getLeaderDelayMs();
       if (answerTimer != null) {
         answerTimer.cancel();
         answerTimer = null;
@@ -408,8 +413,7 @@ public final class ExchangeServer implements RequestHandler {
     }
 
     private Response takeAnswers() {
-      Response.Builder response =
-          Response.newBuilder().setRelayId(host.chooseRelay(Long.hashCode(clientId)));
+      Response.Builder response = host.addRelay(Long.hashCode(clientId), Response.newBuilder());
       ExchangeResponse.Builder exchange =
           ExchangeResponse.newBuilder()
               .setReceivedCount(nextSequence)
