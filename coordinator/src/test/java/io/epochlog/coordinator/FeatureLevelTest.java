@@ -14,6 +14,7 @@ import io.epochlog.rpc.NodeVersions;
 import io.epochlog.rpc.proto.NodeVersion;
 import io.epochlog.rpc.proto.PollAssignmentsRequest;
 import io.epochlog.rpc.proto.PollAssignmentsResponse;
+import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.RaiseFeatureLevelRequest;
 import io.epochlog.rpc.proto.Request;
 import io.epochlog.rpc.proto.Response;
@@ -41,6 +42,32 @@ class FeatureLevelTest {
   }
 
   @Test
+  void refusesAnExpressionUntilTheRaise() {
+    LogState log = coordinator.getState().getLogs().iterator().next();
+    addColumn(log);
+    Request.Builder addition = Request.newBuilder();
+    addition
+        .getAddSinkBuilder()
+        .setJobName(log.getSpec().getName())
+        .getSinkBuilder()
+        .setSinkId(UUID.randomUUID().toString())
+        .setSpec(log.getSinks().iterator().next().getSpec().toBuilder().setName("view"))
+        .getSpecBuilder()
+        .getConnectorBuilder()
+        .getQueryBuilder()
+        .addColumnsBuilder()
+        .setName("nothing")
+        .getValueBuilder()
+        .setOperator(QueryExpression.Operator.LITERAL)
+        .setType("int64");
+
+    assertThatThrownBy(() -> coordinator.call(addition))
+        .hasMessageContaining("an expression in a query requires feature level 0.6");
+    finalizeUpgrade();
+    coordinator.call(addition);
+  }
+
+  @Test
   void keepsAQueryInSnapshots() throws IOException {
     coordinator.commitBlob(100);
     LogState log = coordinator.getState().getLogs().iterator().next();
@@ -59,14 +86,7 @@ class FeatureLevelTest {
         .setSinkId(sinkId)
         .setSpec(spec);
 
-    Request.Builder widening = Request.newBuilder();
-    widening
-        .getUpdateJobBuilder()
-        .setJobName(log.getSpec().getName())
-        .getAddedColumnBuilder()
-        .setName("amount")
-        .setType("int64");
-    coordinator.call(widening);
+    addColumn(log);
     coordinator.call(addition);
     coordinator.restartFromSnapshot();
 
@@ -255,6 +275,17 @@ class FeatureLevelTest {
                 new MetadataStateMachine()
                     .applyCommand(Command.newBuilder().setRaiseFeatureLevel(laterNumber).build()))
         .hasMessageContaining("upgrade this coordinator");
+  }
+
+  private void addColumn(LogState log) {
+    Request.Builder widening = Request.newBuilder();
+    widening
+        .getUpdateJobBuilder()
+        .setJobName(log.getSpec().getName())
+        .getAddedColumnBuilder()
+        .setName("amount")
+        .setType("int64");
+    coordinator.call(widening);
   }
 
   private void finalizeUpgrade() {

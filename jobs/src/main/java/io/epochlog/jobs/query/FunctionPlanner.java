@@ -22,6 +22,7 @@ record FunctionPlanner(ValuePlanner values) {
           "ceiling",
           "char_length",
           "coalesce",
+          "date",
           "date_bin",
           "date_part",
           "date_trunc",
@@ -48,7 +49,9 @@ record FunctionPlanner(ValuePlanner values) {
 
   Value planCall(FunctionCall call) {
     if (call.isAggregate()) {
-      throw createError("the aggregate %s must be a whole column of SELECT", call.name());
+      throw createError(
+          "the aggregate %s must be a whole column of SELECT; apply other operations to its argument, or when you read it",
+          call.name());
     }
     refuseFeature(call.filter() != null, "FILTER on " + call.name());
     refuseFeature(!call.order().isEmpty(), "ORDER BY in " + call.name());
@@ -56,6 +59,10 @@ record FunctionPlanner(ValuePlanner values) {
     return switch (call.name()) {
       case "date_trunc" -> new TimePlanner(values).planTruncation(call);
       case "date_bin" -> new TimePlanner(values).planBin(call);
+      case "date" -> {
+        call.requireArgumentCount(1, 1);
+        yield Conversions.castValue(values.planValue(call.arguments().getFirst()), SqlType.DATE);
+      }
       case "date_part" -> planDatePart(call);
       case "coalesce", "greatest", "least" -> {
         call.requireArgumentCount(1, Integer.MAX_VALUE);

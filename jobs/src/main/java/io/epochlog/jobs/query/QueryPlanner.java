@@ -75,6 +75,7 @@ public final class QueryPlanner {
     }
     checkSize();
     TimeZones.addRules(plan);
+    ConstantCheck.checkConstants(plan.build());
     Set<String> names = new HashSet<>();
     for (QueryColumn column : plan.getColumnsList()) {
       if (!names.add(column.getName())) {

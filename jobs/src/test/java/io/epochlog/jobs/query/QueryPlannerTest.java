@@ -74,6 +74,7 @@ class QueryPlannerTest {
           SELECT ~amount AS v FROM log | the operator ~
           SELECT amount + card AS v FROM log | not defined for int64 and string
           SELECT amount / 0 AS v FROM log | divides by zero
+          SELECT card FROM log WHERE amount > 4 * 1024 * 1024 * 1024 | fails: a value is out of the range of int32
           SELECT amount / 3.0 AS v FROM log | use round(..., 2)
           SELECT paidAt - paidAt AS v FROM log | extract(epoch
           SELECT amount::money FROM log | a cast to "money"

@@ -48,17 +48,17 @@ class QueryOperationsIT {
 
   @Test
   void advancesEverySinkTypeOverFilteredEpochs() throws Exception {
-    String query = "SELECT amount AS cents FROM log WHERE amount > 100";
+    String query = "SELECT amount AS cents, amount / 1000.0 AS share FROM log WHERE amount > 100";
     Path warehouse = cluster.getDirectory().resolve("lake");
     String sqliteUrl = "jdbc:sqlite:" + cluster.getDirectory().resolve("local.db");
     submitJob(
         formatSink("large", query),
         formatSink("counts", "SELECT card, count(*) FROM log WHERE amount > 100 GROUP BY 1"),
-        "{name: local, type: sqlite, url: '%s', table: large, query: %s}"
+        "{name: local, type: sqlite, url: '%s', table: large, query: '%s'}"
             .formatted(sqliteUrl, query),
-        "{name: digest, type: digest, url: '%s', user: postgres, query: %s}"
+        "{name: digest, type: digest, url: '%s', user: postgres, query: '%s'}"
             .formatted(postgres.getUrl(), query),
-        "{name: lake, type: iceberg, uri: '%s', warehouse: '%s', table: lake.events, properties: {jdbc.user: postgres}, commit_interval: 100ms, query: %s}"
+        "{name: lake, type: iceberg, uri: '%s', warehouse: '%s', table: lake.events, properties: {jdbc.user: postgres}, commit_interval: 100ms, query: '%s'}"
             .formatted(postgres.getUrl(), warehouse, query));
     try (EventWriter writer = new EventWriter(cluster)) {
       for (long amount : new long[] {1, 2, 500, 3}) {
@@ -71,12 +71,12 @@ class QueryOperationsIT {
     waitForDelivery();
 
     assertThat(cluster.getJob().getSinksList()).allMatch(sink -> sink.getCommittedRows() == 5);
-    assertThat(queryRows("cents", "large")).containsExactly("500", "600");
+    assertThat(queryRows("cents, share", "large")).containsExactly("(500,0.500)", "(600,0.600)");
     assertThat(queryRows("card, count", "counts")).containsExactly("(a,2)");
     try (JdbcCatalog catalog = IcebergTable.openCatalog(postgres.getUrl(), "postgres", warehouse)) {
       assertThat(IcebergGenerics.read(catalog.loadTable(IcebergTable.NAME)).build())
-          .extracting(row -> row.getField("cents"))
-          .containsExactlyInAnyOrder(500L, 600L);
+          .extracting(row -> row.getField("cents") + " " + row.getField("share"))
+          .containsExactlyInAnyOrder("500 0.500", "600 0.600");
     }
   }
 

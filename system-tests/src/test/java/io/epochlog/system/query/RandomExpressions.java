@@ -108,7 +108,7 @@ record RandomExpressions(Random random) {
           createSymbol(
               "day",
               "DATE '2024-01-31' ; '2000-03-01'::date",
-              "(<time>)::date ; (<date> + <int?>) ; (<date> - tiny) ; (tiny + <date?>) ; greatest(<date>, <date?>)"),
+              "(<time>)::date ; date(<time>) ; (<date> + <int?>) ; (<date> - tiny) ; (tiny + <date?>) ; greatest(<date>, <date?>)"),
           "time",
           createSymbol(
               "paid_at",

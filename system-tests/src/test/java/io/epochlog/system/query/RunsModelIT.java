@@ -98,6 +98,15 @@ class RunsModelIT {
         new Query(
             COUNT_SQL.formatted("log"),
             COUNT_SQL.formatted(QueryOracle.ADDED_ROWS + " WHERE card <> '" + REFUSED_CARD + "'")));
+    String features =
+        "SELECT card, day, stddev(wide) AS deviation, avg(price / nullif(tiny, 0)) AS mean, %s AS last_status FROM %s GROUP BY 1, 2";
+    addSink(
+        "retractions: ignore",
+        new Query(
+            features.formatted("last(status ORDER BY paid_at)", "log"),
+            features.formatted(
+                "(array_agg(status ORDER BY paid_at DESC NULLS LAST, status DESC) FILTER (WHERE status IS NOT NULL))[1]",
+                QueryOracle.ADDED_ROWS)));
   }
 
   private void addSink(String options, Query query) {
