@@ -29,6 +29,15 @@ public interface Sink extends TargetChecks, TargetInspection, SinkLifecycle, Gro
   }
 
   /**
+   * Returns whether a sink that merges an {@link Aggregation} also applies {@link
+   * MergeFunction#ORDERED}, {@link MergeFunction#DERIVED} and a sum of the type string. Otherwise a
+   * query that needs one of them is refused.
+   */
+  default boolean supportsDependentColumns() {
+    return false;
+  }
+
+  /**
    * Returns whether the changes of different keys may arrive in any order, which is faster for a
    * vnode whose keys exceed the worker's memory.
    */

@@ -8,6 +8,7 @@ import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.InputRequirement;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.core.feature.FeatureLevel;
+import io.epochlog.core.schema.ColumnType;
 import io.epochlog.core.text.Suggestions;
 import io.epochlog.jobs.common.ErrorMessages;
 import io.epochlog.jobs.common.YamlValue;
@@ -17,6 +18,7 @@ import io.epochlog.rpc.QueryPlans;
 import io.epochlog.rpc.Schemas;
 import io.epochlog.rpc.proto.ConnectorSpec;
 import io.epochlog.rpc.proto.JobSpec;
+import io.epochlog.rpc.proto.QueryColumn;
 import io.epochlog.rpc.proto.QueryGrouping;
 import io.epochlog.rpc.proto.QueryGrouping.RetractionPolicy;
 import io.epochlog.rpc.proto.QueryPlan;
@@ -100,6 +102,17 @@ record QueryEntry(YamlValue entry) {
           QUERY_KEY,
           "GROUP BY is not supported by sink type %s, which cannot merge aggregates; use postgres, sqlite or valkey"
               .formatted(options.getType()));
+    }
+    for (QueryColumn column : spec.getQuery().getColumnsList()) {
+      boolean isTextSum =
+          column.getAggregate() == QueryColumn.Aggregate.SUM
+              && column.getValue().getType().equals(ColumnType.STRING.toString());
+      if ((isTextSum || column.getStateIndexesCount() > 0) && !sink.supportsDependentColumns()) {
+        throw entry.createFieldError(
+            QUERY_KEY,
+            "sink type %s cannot merge the aggregate in column %s; it takes count, min, max, last without ORDER BY, and sums of values with at most 38 digits"
+                .formatted(options.getType(), column.getName()));
+      }
     }
     if (spec.getQuery().getGrouping().getWindowsCount() > 0 && !sink.supportsWindows()) {
       throw entry.createFieldError(

@@ -67,7 +67,9 @@ public final class FakeConnectors {
 
     @Override
     public Sink createSink(ConnectorOptions options, Schema schema) {
-      options.getString("table");
+      if (options.getString("table").equals("groups")) {
+        options.findAggregation();
+      }
       return new TableSink(
           options.getList("url").size(),
           options.getEnum("mode", Mode.APPEND) == Mode.UPSERT,

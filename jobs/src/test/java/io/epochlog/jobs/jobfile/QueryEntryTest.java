@@ -26,7 +26,7 @@ class QueryEntryTest {
       schema: {key: [card], columns: [{name: card, type: string}, {name: amount, type: int64}, {name: at, type: timestamp}]}
       source: {type: external}
       sinks:
-        - {name: view, table: view, OPTIONS}
+        - {name: view, table: TABLE, OPTIONS}
       """;
   private static final String POSTGRES = "type: postgres, url: 'jdbc:postgresql://localhost/a', ";
   private static final String PLUG_IN = "type: table, url: a, ";
@@ -36,6 +36,7 @@ class QueryEntryTest {
   @TempDir Path directory;
 
   private ConnectorRegistry connectors = ConnectorRegistry.load();
+  private String tableName = "view";
 
   @Test
   void deletesFilteredKeysOnlyForUpsert() throws IOException {
@@ -59,6 +60,19 @@ class QueryEntryTest {
             parsePlan(PLUG_IN + "mode: upsert, filtered_rows: delete, " + FILTER)
                 .getDeletesFilteredKeys())
         .isTrue();
+  }
+
+  /** A plug-in of release 0.5.0 knows only the merge functions of that release. */
+  @Test
+  void givesAPlugInWithGroupsNoAggregateThatItHasNotDeclared() throws IOException {
+    connectors = FakeConnectors.REGISTRY;
+    tableName = "groups";
+    String sink = PLUG_IN + "query: 'SELECT card, %s AS v FROM log GROUP BY 1'";
+
+    assertThat(parsePlan(sink.formatted("sum(amount * 2)")).hasGrouping()).isTrue();
+    for (String aggregate : List.of("avg(amount)", "max_by(card, amount)", "sum(amount / 3.0)")) {
+      assertRefusal(sink.formatted(aggregate), "cannot merge the aggregate in column v");
+    }
   }
 
   @Test
@@ -149,7 +163,10 @@ class QueryEntryTest {
   }
 
   private QueryPlan parsePlan(String sink) throws IOException {
-    Path file = Files.writeString(directory.resolve("job.yaml"), JOB.replace("OPTIONS", sink));
+    Path file =
+        Files.writeString(
+            directory.resolve("job.yaml"),
+            JOB.replace("TABLE", tableName).replace("OPTIONS", sink));
     return new JobFileParser(connectors)
         .parseJobFile(file)
         .getSinks(0)

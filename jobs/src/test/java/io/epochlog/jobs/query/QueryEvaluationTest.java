@@ -169,6 +169,22 @@ final class QueryEvaluationTest {
         .hasMessageContainingAll("division by zero in the version column", "sequence 0");
   }
 
+  /** Sinks store this text, and compare it with that of later releases. */
+  @Test
+  void keepsTheFormatOfTheOrderOfAnOrderedValue() throws SinkException {
+    addRow(Operation.INSERT, -1.5, null);
+    String sql =
+        "SELECT id, last('é' ORDER BY id, version DESC, amount, amount NULLS LAST, 'a', 'b' DESC) FROM log GROUP BY 1";
+    List<String> texts = new ArrayList<>();
+    rows.setEpoch(new Epoch(1));
+
+    new SinkQuery(SCHEMA, createOptions(QueryPlanner.planQuery(sql, SCHEMA, false)).toSpec())
+        .createEvaluator()
+        .evaluateRows(rows, (output, _, _) -> texts.add(output.getColumn(2).getString(0)));
+
+    assertThat(texts).containsExactly("18000000000000001" + "1bff8000000000000" + "02161-19dzé");
+  }
+
   @Test
   void skipsFailedRowsInEachPart() throws SinkException {
     for (long row = 0; row < 3000; row++) {

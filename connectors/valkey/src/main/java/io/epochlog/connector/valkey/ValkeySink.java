@@ -91,6 +91,11 @@ public final class ValkeySink implements RecordingSink, KeyOrderCheckingSink {
   }
 
   @Override
+  public boolean supportsDependentColumns() {
+    return true;
+  }
+
+  @Override
   public boolean supportsWindows() {
     return true;
   }

@@ -111,6 +111,11 @@ public interface SqlSink extends RecordingSink, KeyOrderCheckingSink {
   }
 
   @Override
+  default boolean supportsDependentColumns() {
+    return true;
+  }
+
+  @Override
   default boolean supportsWindows() {
     return true;
   }
