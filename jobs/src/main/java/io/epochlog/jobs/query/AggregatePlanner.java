@@ -126,6 +126,11 @@ final class AggregatePlanner {
     boolean isFloat = number.type().isFloat();
     if (isFloat) {
       number = Conversions.castValue(number, SqlType.FLOAT64);
+    } else if (!number.hasColumnType()
+        && QueryPlans.streamNodes(number.expression())
+            .anyMatch(AggregatePlanner::isNumericQuotient)) {
+      // The trailing zeros of a quotient, which a decimal would drop, give the result more digits.
+      number = number.withDigits(Digits.UNBOUNDED);
     }
     addState("_count_", Aggregate.COUNT, number);
     addState("_sum_", Aggregate.SUM, Conversions.convertForSum(number, argument));
@@ -133,6 +138,10 @@ final class AggregatePlanner {
       addState("_squares_", Aggregate.SUM, Conversions.convertForSum(planSquare(number), argument));
     }
     return column.setFloatResult(isFloat);
+  }
+
+  private static boolean isNumericQuotient(QueryExpression node) {
+    return node.getOperator() == Operator.DIVIDE && node.getType().equals(QueryPlans.NUMERIC_TYPE);
   }
 
   private static Value planSquare(Value number) {

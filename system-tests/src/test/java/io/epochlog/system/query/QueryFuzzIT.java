@@ -85,6 +85,11 @@ class QueryFuzzIT {
           assertThat(oracle.assertRows(query, evaluateQuery(query.sql(), rows))).isPositive();
         }
       }
+      String sql =
+          "SELECT card, avg(hour / 100.0) AS mean, stddev(hour / 100.0) AS deviation FROM log GROUP BY 1";
+      oracle.assertRows(
+          new RandomQueries.Query(sql, sql.replace("FROM log", "FROM " + QueryOracle.ADDED_ROWS)),
+          evaluateQuery(sql, rows));
     }
   }
 
