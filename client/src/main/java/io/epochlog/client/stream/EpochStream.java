@@ -83,6 +83,14 @@ public final class EpochStream {
     return epochs.size() < epochCount;
   }
 
+  /**
+   * Tells the stream that nobody needs further epochs for {@code delayNanos}. At the head of a log
+   * with short epochs, it then locates and reads several at once. Each call replaces the last.
+   */
+  public void deferPolls(long delayNanos) {
+    scanner.deferPolls(delayNanos);
+  }
+
   /** Starts the reads for which there is memory. It may be called while a step is running. */
   public void fetchAhead() {
     requestBlocks();

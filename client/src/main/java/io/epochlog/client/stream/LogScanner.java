@@ -1,7 +1,9 @@
 package io.epochlog.client.stream;
 
+import io.epochlog.core.runtime.ScheduledTask;
 import io.epochlog.rpc.Backoff;
 import io.epochlog.rpc.proto.PollLogResponse;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Confined to the reader loop.
  */
 final class LogScanner {
+  /** Keeps the deferred epochs within the 2 s in which their reads never wait. */
+  private static final long MAX_DEFERRAL_NANOS = Duration.ofMillis(750).toNanos();
+
+  /** At a longer interval, a deferred poll would cover too few epochs. */
+  private static final Duration MAX_DEFERRED_INTERVAL = Duration.ofMillis(250);
+
   private final ReaderContext context;
   private final SinkTaskClient log;
   private final FrameFetcher fetcher;
@@ -23,6 +31,11 @@ final class LogScanner {
   private @Nullable SinkTaskFailure failure;
   private boolean busy;
   private boolean closed;
+  private long responseNanos;
+  private long deferralEndNanos;
+
+  /** Present from the deferral of a poll until it is sent. */
+  private @Nullable ScheduledTask deferralTimer;
 
   LogScanner(
       SinkTaskClient log,
@@ -38,11 +51,17 @@ final class LogScanner {
     this.onChange = onChange;
     this.backoff = context.createBackoff();
     this.startNanos = context.loop().getNanoTime();
+    deferralEndNanos = startNanos;
   }
 
   /** Returns why no epoch follows those that are queued, if the scan has failed. */
   @Nullable SinkTaskFailure getFailure() {
     return failure;
+  }
+
+  /** See {@link EpochStream#deferPolls}. */
+  void deferPolls(long delayNanos) {
+    deferralEndNanos = context.loop().getNanoTime() + Math.min(delayNanos, MAX_DEFERRAL_NANOS);
   }
 
   /** Continues the scan, unless it is in progress or has ended. */
@@ -52,11 +71,14 @@ final class LogScanner {
 
       return;
     }
+    SegmentFinder unfinished =
+        finder != null && finder.getThroughEpoch() > plannedEpoch ? finder : null;
+    if (unfinished == null && tryDeferPoll(plannedEpoch)) {
+      return;
+    }
     busy = true;
     CompletableFuture<Void> step =
-        finder != null && finder.getThroughEpoch() > plannedEpoch
-            ? planNextWindow(finder)
-            : pollLog(plannedEpoch);
+        unfinished != null ? planNextWindow(unfinished) : pollLog(plannedEpoch);
     // Asynchronous, because a step that needs no read completes inside this call.
     step.whenComplete(
         (result, stepFailure) -> context.loop().execute(() -> finishStep(stepFailure)));
@@ -64,6 +86,29 @@ final class LogScanner {
 
   void close() {
     closed = true;
+    cancelDeferralTimer();
+  }
+
+  private boolean tryDeferPoll(long plannedEpoch) {
+    long nowNanos = context.loop().getNanoTime();
+    long delayNanos =
+        Math.min(deferralEndNanos - nowNanos, responseNanos + MAX_DEFERRAL_NANOS - nowNanos);
+    if (finder == null
+        || delayNanos <= 0
+        || !log.isHead(plannedEpoch)
+        || log.getCheckpointInterval().compareTo(MAX_DEFERRED_INTERVAL) > 0) {
+      return false;
+    }
+    cancelDeferralTimer();
+    deferralTimer = context.loop().schedule(Duration.ofNanos(delayNanos), onChange);
+    return true;
+  }
+
+  private void cancelDeferralTimer() {
+    if (deferralTimer != null) {
+      deferralTimer.cancel();
+      deferralTimer = null;
+    }
   }
 
   private void finishStep(@Nullable Throwable stepFailure) {
@@ -86,7 +131,9 @@ final class LogScanner {
   }
 
   private CompletableFuture<Void> pollLog(long afterEpoch) {
-    return log.pollLog(afterEpoch)
+    boolean isDeferred = deferralTimer != null;
+    cancelDeferralTimer();
+    return log.pollLog(afterEpoch, isDeferred)
         .handle((response, pollFailure) -> pollFailure == null && acceptResponse(response))
         .thenCompose(accepted -> accepted ? CompletableFuture.completedFuture(null) : delayPoll());
   }
@@ -95,6 +142,7 @@ final class LogScanner {
   private boolean acceptResponse(PollLogResponse response) {
     if (response.getHeadEpoch() >= planner.getHighestSinkEpoch()) {
       backoff.resetDelay();
+      responseNanos = context.loop().getNanoTime();
       PollLogResponse bounded =
           response.toBuilder()
               .setThroughEpoch(Math.min(response.getThroughEpoch(), planner.getLastEpoch()))

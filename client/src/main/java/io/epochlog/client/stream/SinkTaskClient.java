@@ -176,12 +176,24 @@ public final class SinkTaskClient {
     needsFirstResponse = true;
   }
 
+  /** Returns the job's checkpoint interval. */
+  Duration getCheckpointInterval() {
+    return Duration.ofMillis(job.getCheckpointIntervalMs());
+  }
+
   CompletableFuture<PollLogResponse> pollLog(long afterEpoch) {
+    return pollLog(afterEpoch, /* isDeferred= */ false);
+  }
+
+  /** {@code isDeferred} rules out a shared poll, whose response may be as old as the last one. */
+  CompletableFuture<PollLogResponse> pollLog(long afterEpoch, boolean isDeferred) {
     if (!hasPolled) {
       hasPolled = true;
       context.discardCachedFrames(getLogId());
     }
-    return (isHead(afterEpoch) ? joinSharedPoll(afterEpoch) : sendOwnPoll(afterEpoch))
+    return (isHead(afterEpoch) && !isDeferred
+            ? joinSharedPoll(afterEpoch)
+            : sendOwnPoll(afterEpoch))
         .thenApply(
             response -> {
               response

@@ -152,7 +152,8 @@ final class CombiningCommitter implements Committer {
     }
     // The stream of a gap has the sink task's shares of memory until it is detached.
     if (!closed && !gapCommitter.hasStream()) {
-      combiner.resumeReading();
+      combiner.resumeReading(
+          state instanceof Active ? policy.computeIdleNanos(loop.getNanoTime()) : Long.MAX_VALUE);
     }
   }
 

@@ -37,6 +37,9 @@ final class CombiningPolicy {
   /** A table that has failed this often by itself may be too large for the sink. */
   private static final int MAX_TABLE_FAILURE_COUNT = 3;
 
+  /** Deferred epochs are read this long before a transaction is due. */
+  private static final long READ_LEAD_NANOS = Duration.ofMillis(250).toNanos();
+
   private final ReaderOptions options;
   private final RowRateLimiter rateLimiter;
   private final long commitIntervalNanos;
@@ -76,6 +79,11 @@ final class CombiningPolicy {
           case BLOCKED -> nowNanos;
         };
     return Math.max(startNanos - nowNanos, rateLimiter.computeDelayNanos());
+  }
+
+  /** Returns for how long the commit interval leaves the newest epochs unneeded. */
+  long computeIdleNanos(long nowNanos) {
+    return nextStartNanos - READ_LEAD_NANOS - nowNanos;
   }
 
   long getMaxChangeCount() {

@@ -298,6 +298,49 @@ class CombiningTest extends SinkTaskFixture {
         .hasSizeGreaterThanOrEqualTo(13);
   }
 
+  @Test
+  void readsSeveralShortEpochsAtOnceOnlyWhileTheSinkIsDown() {
+    startSinkTask();
+    int healthyReadCount = countReadsOfShortEpochs(100);
+    sink.refusing = true;
+
+    assertThat(countReadsOfShortEpochs(100)).isLessThan(healthyReadCount / 2);
+
+    sink.refusing = false;
+    assertDeliveredWithin(20);
+    assertThat(countReadsOfShortEpochs(100)).isGreaterThanOrEqualTo(100);
+  }
+
+  @Test
+  void commitsTheNewestEpochAlthoughACommitIntervalDefersItsReads() {
+    commitIntervalMs = 1000;
+    startSinkTask();
+    countReadsOfShortEpochs(20);
+    int readCount = server.readCount;
+    int commitCount = sink.commitCount;
+
+    for (int epoch = 0; epoch < 100; epoch++) {
+      int previousCount = sink.commitCount;
+      countReadsOfShortEpochs(1);
+      if (sink.commitCount > previousCount) {
+        assertThat(sink.progress.values())
+            .allMatch(progress -> progress.epoch().value() >= log.headEpoch - 1);
+      }
+    }
+
+    assertThat(sink.commitCount - commitCount).isBetween(9, 10);
+    assertThat(server.readCount - readCount).isLessThan(100);
+  }
+
+  private int countReadsOfShortEpochs(int epochCount) {
+    int readCount = server.readCount;
+    for (int epoch = 0; epoch < epochCount; epoch++) {
+      log.commitEpochs(1, 3);
+      cluster.runFor(Duration.ofMillis(100));
+    }
+    return server.readCount - readCount;
+  }
+
   private SinkTaskController commitTwoEpochsAndCombineMore() {
     SinkTaskController sinkTask = startSinkTask();
     ingestForSeconds(2);

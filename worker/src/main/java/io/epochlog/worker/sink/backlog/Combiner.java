@@ -225,8 +225,10 @@ public final class Combiner implements CombinerPool.Tenant {
 
   /**
    * Starts the next run or the next step if its blocks have arrived, and the reads of later blocks.
+   *
+   * @param idleNanos for how long no transaction needs further epochs
    */
-  public void resumeReading() {
+  public void resumeReading(long idleNanos) {
     if (runs.hasRound() && isAtBoundary()) {
       runs.writeRun(MergeSizes.fromLimit(pool.computeLimitBytes(this)));
       return;
@@ -245,6 +247,7 @@ public final class Combiner implements CombinerPool.Tenant {
           backlog.describeRows(passes.getVnodes(), VnodeBacklog::getScanned, lastEpoch);
       stream = new EpochStream(log, inputColumns, range, () -> onChange.accept(0));
     }
+    stream.deferPolls(idleNanos);
     if (runningStep != null || (full && stream.isAtBoundary())) {
       stream.fetchAhead();
       return;
