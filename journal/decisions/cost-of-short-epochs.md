@@ -36,6 +36,8 @@ The runs are a quarter of that job: one worker, 1,024 vnodes, 10 partitions, 50,
 
 **The early segment.** A prefetching source has no rows between its fetch and the barrier, yet its index took a second append and fsync. Now both share one, and the report waits for the barrier, so the leader sees no difference. It needs an announced barrier; above an interval of 250 ms, a small cluster often announces too late. The lead may be half of the interval.
 
+**Deferred polls.** At full size and 100 ms, the reader loop became a worker's largest thread, and a warehouse that was down made 4,500 of the sinks' 7,700 reads a second. At intervals up to 250 ms, a combining sink task now polls only every 750 ms while it is disconnected, or until 250 ms before its `commit_interval` ends. It then reads those epochs together. A longer pause would make them historical reads. This has not been timed at full size.
+
 ## Compilers
 
 | Option | Result |
