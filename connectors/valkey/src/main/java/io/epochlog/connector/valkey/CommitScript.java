@@ -74,6 +74,7 @@ final class CommitScript {
   private final KeyLock lock;
   private final ListedKeyCache listedKeys;
   private final int maxTransactionKeyCount;
+  private Consumer<PartPlanner> mergeListener = _ -> {};
   private @Nullable SharedState shared;
   private byte[] releaseCursor = ScanParams.SCAN_POINTER_START_BINARY;
   private @Nullable RepeatedKeys repeatedKeys;
@@ -131,7 +132,7 @@ final class CommitScript {
     if (stagedPartCount == 0) {
       lock.selectAllKeys();
     }
-    if (!tryPlanPart(planner, planner::planChanges, true)) {
+    if (!tryPlanPart(planner, state -> planChanges(planner, state), true)) {
       return false;
     }
     stagedPartCount++;
@@ -158,7 +159,7 @@ final class CommitScript {
   boolean tryCommit(List<Change> changes, List<EntryUpdate> updates)
       throws SinkException, IOException {
     PartPlanner planner = new PartPlanner(client, options, layout, filter, changes);
-    return tryCommit(planner, planner::planChanges, updates);
+    return tryCommit(planner, state -> planChanges(planner, state), updates);
   }
 
   /** Does the work on the key list that commits have deferred, if that is due. */
@@ -185,6 +186,11 @@ final class CommitScript {
     tryCommit(planner, planner::planReleases, List.of());
   }
 
+  /** {@code listener} gets the groups with their merged values, before those are committed. */
+  void setMergeListener(Consumer<List<Group>> listener) {
+    mergeListener = planner -> listener.accept(planner.listGroups());
+  }
+
   RowLayout getLayout() {
     return layout;
   }
@@ -207,6 +213,11 @@ final class CommitScript {
     if (isWatching) {
       client.unwatch();
     }
+  }
+
+  private void planChanges(PartPlanner planner, SharedState state) throws SinkException {
+    planner.planChanges(state);
+    mergeListener.accept(planner);
   }
 
   private boolean tryCommit(PartPlanner planner, Planning planning, List<EntryUpdate> updates)

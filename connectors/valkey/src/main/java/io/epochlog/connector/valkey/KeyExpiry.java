@@ -1,4 +1,5 @@
 package io.epochlog.connector.valkey;
+import static java.util.Objects.requireNonNull;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -35,7 +36,7 @@ final class KeyExpiry {
 
   private static final int SWEEP_KEY_COUNT = 256;
 
-  /** A later scan finds the keys beyond this many. */
+  /** Further keys wait for their next row, or for the next scan. */
   private static final int MAX_DUE_KEY_COUNT = 8192;
 
   private final ValkeyOptions options;
@@ -48,7 +49,7 @@ final class KeyExpiry {
   KeyExpiry(ValkeyOptions options, ExpiryRule rule, ExpiryContext context) {
     this.options = options;
     this.rule = rule;
-    filter = new ExpiryFilter(rule, context);
+    filter = new ExpiryFilter(rule, context, /* samplesCompactions= */ false);
     definition = rule.formatDefinition();
   }
 
@@ -84,14 +85,25 @@ final class KeyExpiry {
 
   /** See {@link ExpiryFilter#convertRows}. */
   RowBatch convertRows(RowBatch rows) {
-    return recordRows(filter.convertRows(rows));
+    pacer.recordChanges(rows.getRowCount());
+    return filter.convertRows(rows);
   }
 
   /** A commit can end between two vnodes, so a change keeps its vnode. */
   ChangeBatch convertChanges(ChangeBatch changes) {
-    ChangeBatch converted = filter.convertChanges(changes, /* mergesVnodes= */ false);
-    recordRows(converted.getRows());
-    return converted;
+    pacer.recordChanges(changes.getRows().getRowCount());
+    return filter.convertChanges(changes, /* mergesVnodes= */ false);
+  }
+
+  /** Notes the groups that need a compaction, among those that a commit has merged. */
+  void recordGroups(List<Group> groups) {
+    for (Group group : groups) {
+      if (rule.windows().isPresent()
+          && dueKeys.size() < MAX_DUE_KEY_COUNT
+          && BucketMerger.needsCompaction(requireNonNull(group.values[0]))) {
+        dueKeys.add(ByteString.copyFrom(group.key));
+      }
+    }
   }
 
   void reportCounts() {
@@ -131,21 +143,6 @@ final class KeyExpiry {
       }
     }
     pacer.finishSweep(hasMorePages || !dueKeys.isEmpty());
-  }
-
-  private RowBatch recordRows(RowBatch rows) {
-    pacer.recordChanges(rows.getRowCount());
-    if (rule.windows().isPresent()) {
-      ColumnVector oldest =
-          rows.getColumn(rows.getSchema().findColumnIndex(WindowLayout.SWEEP_TIME));
-      int[] keyIndexes = rows.getSchema().getKeyIndexes();
-      for (int row = 0; row < rows.getRowCount() && dueKeys.size() < MAX_DUE_KEY_COUNT; row++) {
-        if (oldest.getLong(row) == WindowLayout.COMPACTION_DUE) {
-          dueKeys.add(ByteString.copyFrom(options.keySpace().encodeKey(rows, keyIndexes, row)));
-        }
-      }
-    }
-    return rows;
   }
 
   private boolean tryStoreHorizon(Jedis client, Mode mode, long horizon, long now) {

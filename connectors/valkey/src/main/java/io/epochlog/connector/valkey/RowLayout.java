@@ -1,4 +1,5 @@
 package io.epochlog.connector.valkey;
+import io.epochlog.connector.sql.window.ExpiryRule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -57,7 +58,10 @@ record RowLayout(
                           mergers.size(),
                           Ints.indexOf(valueIndexes, counts.valueCountIndex()),
                           Ints.indexOf(valueIndexes, counts.rowCountIndex()))));
-      mergers.add(ValueMerger.create(merged.function(), column.type()));
+      mergers.add(
+          merged.function() == MergeFunction.APPEND
+              ? new BucketMerger(options.expiryRule().flatMap(ExpiryRule::windows).orElseThrow())
+              : ValueMerger.create(merged.function(), column.type()));
     }
     return new RowLayout(
         fieldNames,

@@ -195,6 +195,9 @@ final class ValkeyConnection implements SinkConnection {
                   filter,
                   token,
                   listedKeys);
+          if (expiry != null) {
+            commitScript.setMergeListener(expiry::recordGroups);
+          }
           commitScript.finishLargeCommits(stepListener);
           return List.copyOf(progress);
         });

@@ -24,7 +24,7 @@ interface ValueMerger {
           };
       // DependentFields merges these.
       case ORDERED, DERIVED -> (stored, _) -> stored;
-      case APPEND -> Bytes::concat;
+      case APPEND -> throw new IllegalArgumentException("APPEND needs a BucketMerger");
       case LAST, KEY, NULLABLE_KEY -> (_, value) -> value;
     };
   }

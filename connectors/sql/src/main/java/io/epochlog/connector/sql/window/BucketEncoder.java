@@ -17,12 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts partial aggregates of buckets that have not expired to rows of the stored schema. */
 final class BucketEncoder {
-  /**
-   * A commit does not learn the length of a row, so each appended bucket requests a compaction with
-   * a probability of one in this many. No result depends on when that happens.
-   */
-  private static final int BUCKETS_PER_COMPACTION = 16;
-
   /** The buckets of one stored row, whose position is that of the input row {@code lastRow}. */
   private static final class PendingRow {
     final Buckets buckets;
@@ -37,8 +31,10 @@ final class BucketEncoder {
   private final WindowLayout layout;
   private final int timeIndex;
   private final long horizon;
+  private final boolean samplesCompactions;
 
-  BucketEncoder(ExpiryRule rule, long horizon) {
+  BucketEncoder(ExpiryRule rule, long horizon, boolean samplesCompactions) {
+    this.samplesCompactions = samplesCompactions;
     layout = rule.windows().orElseThrow();
     timeIndex = rule.timeIndex();
     this.horizon = horizon;
@@ -106,7 +102,7 @@ final class BucketEncoder {
         .toArray();
   }
 
-  private static void appendRow(
+  private void appendRow(
       RowBatch output, RowBatch input, int inputRow, int[] keyIndexes, Buckets buckets) {
     int row = output.reserveRows(1);
     for (int column = 0; column < keyIndexes.length; column++) {
@@ -117,8 +113,8 @@ final class BucketEncoder {
     int offset = texts.getOffsets()[row];
     System.arraycopy(text, 0, texts.reserveData(row, text.length), offset, text.length);
     texts.getOffsets()[row + 1] = offset + text.length;
-    boolean isDue =
-        ThreadLocalRandom.current().nextInt(BUCKETS_PER_COMPACTION) < buckets.getCount();
+    // No result depends on when a compaction happens.
+    boolean isDue = samplesCompactions && ThreadLocalRandom.current().nextInt(WindowLayout.BUCKETS_PER_COMPACTION) < buckets.getCount();
     output.getColumn(keyIndexes.length + 1).getLongVector(0)[row] =
         isDue ? WindowLayout.COMPACTION_DUE : buckets.computeSweepTime();
     output.getOperationCodes()[row] = Operation.INSERT.getCode();

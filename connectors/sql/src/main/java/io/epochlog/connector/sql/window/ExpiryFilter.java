@@ -15,19 +15,22 @@ import java.util.Arrays;
 public final class ExpiryFilter {
   private final ExpiryRule rule;
   private final ExpiryContext context;
+  private final boolean samplesCompactions;
   private long horizon;
   private long targetTime;
   private long expiredRowCount;
   private long futureRowCount;
 
-  /** Creates a filter, which needs {@link #setTimes} before the first row. */
-  public ExpiryFilter(ExpiryRule rule, ExpiryContext context) {
+  /**
+   * Creates a filter, which needs {@link #setTimes} before the first row.
+   *
+   * @param samplesCompactions whether some rows get {@link WindowLayout#COMPACTION_DUE}, because a
+   *     commit does not learn their length
+   */
+  public ExpiryFilter(ExpiryRule rule, ExpiryContext context, boolean samplesCompactions) {
+    this.samplesCompactions = samplesCompactions;
     this.rule = rule;
     this.context = context;
-  }
-
-  public ExpiryRule getRule() {
-    return rule;
   }
 
   public long getHorizon() {
@@ -54,7 +57,7 @@ public final class ExpiryFilter {
   public RowBatch convertRows(RowBatch rows) {
     int[] selected = selectRows(rows, /* isCombined= */ false);
     if (rule.windows().isPresent()) {
-      return new BucketEncoder(rule, horizon).encodeRows(rows, selected);
+      return new BucketEncoder(rule, horizon, samplesCompactions).encodeRows(rows, selected);
     }
     return selected.length == rows.getRowCount() ? rows : copyRows(rows, selected);
   }
@@ -68,7 +71,7 @@ public final class ExpiryFilter {
     RowBatch rows = changes.getRows();
     int[] selected = selectRows(rows, /* isCombined= */ true);
     if (rule.windows().isPresent()) {
-      return new BucketEncoder(rule, horizon).encodeChanges(changes, selected, mergesVnodes);
+      return new BucketEncoder(rule, horizon, samplesCompactions).encodeChanges(changes, selected, mergesVnodes);
     }
     if (selected.length == rows.getRowCount()) {
       return changes;

@@ -62,7 +62,7 @@ public final class TableExpiry {
     this.connection = connection;
     dialect = session.getShardReader().getWindowDialect();
     rule = options.expiryRule().orElseThrow();
-    filter = new ExpiryFilter(rule, context);
+    filter = new ExpiryFilter(rule, context, /* samplesCompactions= */ true);
     definition = rule.formatDefinition();
     List<ColumnMapping> columns =
         new TableCatalog(session, connection, options)

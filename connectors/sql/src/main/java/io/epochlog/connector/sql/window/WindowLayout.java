@@ -52,6 +52,9 @@ public record WindowLayout(
   /** It is behind every horizon, so the search for expired buckets finds the row. */
   public static final long COMPACTION_DUE = Long.MIN_VALUE;
 
+  /** The mean number of buckets that are appended to a row between two compactions. */
+  public static final int BUCKETS_PER_COMPACTION = 16;
+
   /** {@code schema} and {@code aggregation} are those of the output of {@code plan}. */
   static WindowLayout create(QueryPlan plan, Schema schema, Aggregation aggregation) {
     List<QueryWindow> sizes = plan.getGrouping().getWindowsList();
