@@ -9,6 +9,7 @@ import io.epochlog.client.connector.GroupReading.StoredGroup;
 import io.epochlog.client.connector.GroupReading.WindowValues;
 import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.client.query.GroupHash;
 import io.epochlog.connector.text.JsonValues;
 import io.epochlog.core.row.Operation;
 import io.epochlog.core.row.RowBatch;
@@ -69,13 +70,19 @@ record GroupLookup(Sink sink, QueryPlan plan, Schema keySchema) {
         new Schema(keyColumns, List.of()));
   }
 
-  /** A group's vnode depends on its split, so any shard may have it. */
+  /**
+   * Under {@code shard_by: vnode} any shard may have the group, whose vnode depends on its split.
+   */
   Result readGroup(List<String> keyTexts, Optional<Instant> time) {
     if (time.isPresent() && plan.getGrouping().getWindowsCount() == 0) {
       throw new CommandException("--at needs a sink with windows");
     }
     RowBatch key = parseKey(keyTexts);
     int[] shardIndexes = IntStream.range(0, sink.getShardCount()).toArray();
+    if (plan.getGrouping().getShardsByGroupKey()) {
+      long hash = new GroupHash(keySchema, QueryPlans.listGroupKey(plan)).computeHash(key, 0);
+      shardIndexes = new int[] {GroupHash.findShard(hash, sink.getShardCount())};
+    }
     StoredGroup group = null;
     CommandException failure = null;
     for (int shardIndex : shardIndexes) {

@@ -106,6 +106,12 @@ record SinkEntry(YamlValue entry, ConnectorSection section, Sink sink, SinkSpec 
         !job.hasSource()
             && sink.getInputRequirements().contains(InputRequirement.KEY_ORDER)
             && !(sink instanceof KeyOrderCheckingSink));
+    if (options.getValuesByKey().containsKey("expire.column")
+        && SplitCheck.checksKeyOrder(job, spec.build())) {
+      throw entry.createFieldError(
+          "expire",
+          "last makes this sink record the split of every group, which would never expire; use last(VALUE ORDER BY TIME)");
+    }
     section.runConnector(() -> checkTargetIsNoInput(connectors, job, spec.build()));
     return new SinkEntry(entry, section, sink, spec.build());
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +25,7 @@ class QueryEntryTest {
       parallelism: 1
       backlog_cap: 1GiB
       schema: {key: [card], columns: [{name: card, type: string}, {name: amount, type: int64}, {name: at, type: timestamp}]}
-      source: {type: external}
+      source: SOURCE
       sinks:
         - {name: view, table: TABLE, OPTIONS}
       """;
@@ -37,6 +38,7 @@ class QueryEntryTest {
 
   private ConnectorRegistry connectors = ConnectorRegistry.load();
   private String tableName = "view";
+  private String source = "{type: external}";
 
   @Test
   void deletesFilteredKeysOnlyForUpsert() throws IOException {
@@ -142,6 +144,25 @@ class QueryEntryTest {
   }
 
   @Test
+  void refusesExpiryWhereTheSinkChecksKeyOrder() throws IOException {
+    UnaryOperator<String> formatSink =
+        order ->
+            POSTGRES
+                + "expire: {column: at, after: 1h}, query: 'SELECT card, at, last(amount"
+                + order
+                + ") FROM log GROUP BY 1, 2'";
+    assertThat(parsePlan(formatSink.apply("")).hasGrouping()).isTrue();
+
+    source = "{type: list, splits: [a]}";
+    connectors =
+        new ConnectorRegistry(
+            List.of(FakeConnectors.REGISTRY.getSourceFactory("list")),
+            List.of(connectors.getSinkFactory("postgres")));
+    assertRefusal(formatSink.apply(""), "use last(VALUE ORDER BY TIME)");
+    assertThat(parsePlan(formatSink.apply(" ORDER BY at")).hasGrouping()).isTrue();
+  }
+
+  @Test
   void refusesWindowsAndExpiryWithoutGroupsOrBelowTheirLevel() {
     String windows = "windows: {time_column: at, sizes: [1h]}";
     String expiry = "expire: {column: at, after: 1h}";
@@ -166,7 +187,7 @@ class QueryEntryTest {
     Path file =
         Files.writeString(
             directory.resolve("job.yaml"),
-            JOB.replace("TABLE", tableName).replace("OPTIONS", sink));
+            JOB.replace("TABLE", tableName).replace("OPTIONS", sink).replace("SOURCE", source));
     return new JobFileParser(connectors)
         .parseJobFile(file)
         .getSinks(0)

@@ -6,7 +6,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ConnectorOptions;
-import io.epochlog.client.connector.ConnectorRegistry;
 import io.epochlog.client.connector.ExpiryContext;
 import io.epochlog.client.connector.GroupReading.StoredGroup;
 import io.epochlog.client.connector.ProgressUpdate;
@@ -286,11 +285,7 @@ class WindowClockModelIT {
       this.name = name;
       this.windows = windows;
       this.retracts = retracts;
-      ConnectorOptions options =
-          ConnectorOptions.create(store.getType(), directory).withOption("url", store.getUrl());
-      for (Map.Entry<String, String> option : store.getOptions(name).entrySet()) {
-        options = options.withOption(option.getKey(), option.getValue());
-      }
+      ConnectorOptions options = ConnectorOptions.create(store.getType(), directory);
       QueryPlan plan =
           QueryPlanner.planQuery(
               windows == null ? HOURLY_QUERY : windows.buildQuery(), EventColumn.SCHEMA, retracts);
@@ -307,10 +302,7 @@ class WindowClockModelIT {
                       "paid_at",
                       WindowPlanner.planSizes(List.copyOf(WindowOracle.SIZES.keySet()))));
       query = new SinkQuery(EventColumn.SCHEMA, options.toSpec());
-      sink =
-          ConnectorRegistry.load()
-              .getSinkFactory(store.getType())
-              .createSink(options, query.getOutputSchema());
+      sink = store.createSink(name, options, query.getOutputSchema());
       driver = openDriver();
     }
 
@@ -333,13 +325,13 @@ class WindowClockModelIT {
           .createEvaluator()
           .evaluateRows(input, (output, _, _) -> changes.getRows().appendRows(output));
       RowBatch output = changes.getRows();
-      output.setEpoch(input.getEpoch());
       for (int row = 0; row < output.getRowCount(); row++) {
         changes.setEpoch(row, epoch);
       }
       if (isCombined) {
         assertThat(driver.getConnection().writeChanges(changes)).isTrue();
       } else {
+        output.setEpoch(input.getEpoch());
         driver.getConnection().writeRows(output);
       }
     }

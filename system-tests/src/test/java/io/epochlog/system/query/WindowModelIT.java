@@ -114,9 +114,13 @@ class WindowModelIT {
             List.of(new WindowStore.Valkey(valkey), new WindowStore.Valkey(redis)))) {
       String type = "in_" + shards.getFirst().getType();
       sinks.add(new ModelSink(type + "_cards", shards, new WindowOracle("card", retracts)));
+      // Groups without the log's key are sharded by their hash, which SQLite does not support.
+      int shardCount = shards.getFirst() instanceof WindowStore.Sqlite ? 1 : 2;
       sinks.add(
           new ModelSink(
-              type + "_statuses", shards.subList(0, 1), new WindowOracle("status", retracts)));
+              type + "_statuses",
+              shards.subList(0, shardCount),
+              new WindowOracle("status", retracts)));
       sinks.add(new ModelSink(type + "_seconds", shards.subList(0, 1), null));
     }
   }
@@ -168,7 +172,7 @@ class WindowModelIT {
         "every sink has caught up",
         job -> {
           assertThat(job.getSinksList())
-              .noneMatch(sink -> sink.getLastError().contains("rejected"));
+              .noneMatch(sink -> sink.getLastError().matches(".*(rejected|sink failed).*"));
           return job.getSinksList().stream()
               .allMatch(sink -> sink.getCommittedRows() == log.getRows().size());
         });

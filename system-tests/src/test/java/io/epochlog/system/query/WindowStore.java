@@ -3,7 +3,11 @@ package io.epochlog.system.query;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.ConnectorRegistry;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.connector.sql.Statements;
+import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.PostgresServer;
 import io.epochlog.testing.ValkeyServer;
 import java.math.BigDecimal;
@@ -35,6 +39,15 @@ sealed interface WindowStore {
   /** Returns the options, apart from the URL, of the sink whose table is {@code name}. */
   default Map<String, String> getOptions(String name) {
     return Map.of("table", name);
+  }
+
+  /** Creates the sink {@code name} of this store, with further {@code options}. */
+  default Sink createSink(String name, ConnectorOptions options, Schema outputSchema) {
+    ConnectorOptions complete = options.withOption("url", getUrl());
+    for (Map.Entry<String, String> option : getOptions(name).entrySet()) {
+      complete = complete.withOption(option.getKey(), option.getValue());
+    }
+    return ConnectorRegistry.load().getSinkFactory(getType()).createSink(complete, outputSchema);
   }
 
   /** Returns the columns of each window; nothing if the store has no result for an unknown key. */

@@ -1,8 +1,10 @@
 package io.epochlog.worker.sink;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Instant;
+
 import io.epochlog.rpc.proto.LogTime;
 import io.epochlog.rpc.proto.TruncationPoints;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class TaskExpiryTest {
@@ -33,6 +35,9 @@ class TaskExpiryTest {
             .setBarrierTimeMs(1000 * headEpoch)
             .setTimeMs(1000 * (headEpoch + 1000))
             .build(),
-        TruncationPoints.newBuilder().addEpochs(firstVnodeEpoch).addEpochs(secondVnodeEpoch).build());
+        TruncationPoints.newBuilder()
+            .addEpochs(firstVnodeEpoch)
+            .addEpochs(secondVnodeEpoch)
+            .build());
   }
 }

@@ -158,7 +158,7 @@ final class PostgresWindows implements WindowDialect {
           FROM (VALUES %s) sizes (name, size, resolution, horizon_offset), %s,
             (SELECT extract(epoch FROM $%d)::numeric AS t) clock),
         buckets AS MATERIALIZED (
-          SELECT (e ->> 0)::bigint AS e0, %s FROM %s stored, jsonb_array_elements(('[' || replace(replace(
+          SELECT (elements.e ->> 0)::bigint AS e0, %s FROM %s stored, jsonb_array_elements(('[' || replace(replace(
             substr(concat(stored._history, stored._buckets), 2), E'\\\\\\\\', E'\\\\u005c'), E'\\\\u0000', E'\\\\ufffd') || ']')::jsonb) AS elements (e)
           WHERE %s),
         totals AS (
@@ -192,7 +192,7 @@ final class PostgresWindows implements WindowDialect {
   }
 
   private static String buildElement(BucketColumn column) {
-    return "(e ->> %1$d)%2$s AS e%1$d"
+    return "(elements.e ->> %1$d)%2$s AS e%1$d"
         .formatted(column.index(), column.isNumeric() ? "::numeric" : " COLLATE pg_catalog.\"C\"");
   }
 

@@ -1,8 +1,10 @@
 package io.epochlog.connector.valkey;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.epochlog.connector.sql.window.WindowLayout;
-import io.epochlog.connector.sql.window.Buckets;
+
 import com.google.common.primitives.Bytes;
+import io.epochlog.connector.sql.window.Buckets;
+import io.epochlog.connector.sql.window.WindowLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,10 @@ record BucketMerger(WindowLayout layout) implements ValueMerger {
       return Bytes.concat(stored, value);
     }
     try {
-      return new Buckets(layout, NO_HORIZON).addText(storedText + text).formatText().getBytes(UTF_8);
+      return new Buckets(layout, NO_HORIZON)
+          .addText(storedText + text)
+          .formatText()
+          .getBytes(UTF_8);
     } catch (IllegalArgumentException _) {
       return null;
     }

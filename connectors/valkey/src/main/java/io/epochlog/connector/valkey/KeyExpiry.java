@@ -1,7 +1,7 @@
 package io.epochlog.connector.valkey;
-import static java.util.Objects.requireNonNull;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.epochlog.client.connector.ChangeBatch;
@@ -11,15 +11,12 @@ import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.window.ExpiryFilter;
 import io.epochlog.connector.sql.window.ExpiryRule;
 import io.epochlog.connector.sql.window.SweepPacer;
-import io.epochlog.connector.sql.window.WindowLayout;
-import io.epochlog.core.row.ColumnVector;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.JobRecord;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Jedis;
 
 /**
@@ -110,12 +107,8 @@ final class KeyExpiry {
     filter.reportCounts();
   }
 
-  /**
-   * Raises the horizon, and removes what has expired for a limited time.
-   *
-   * @param statesKey the hash of a {@link ChangeFilter}
-   */
-  void sweepKeys(Jedis client, CommitScript script, @Nullable String statesKey, boolean isForced)
+  /** Raises the horizon, and removes what has expired for a limited time. */
+  void sweepKeys(Jedis client, CommitScript script, boolean isForced)
       throws SinkException, IOException {
     if (!pacer.tryStartSweep(isForced)) {
       return;
@@ -127,8 +120,7 @@ final class KeyExpiry {
           formatHorizonKey(options.keySpace()) + " was deleted or replaced",
           null);
     }
-    ExpiryScan scan =
-        new ExpiryScan(client, options, script.getLayout(), statesKey, filter.getHorizon());
+    ExpiryScan scan = new ExpiryScan(client, options, script.getLayout(), filter.getHorizon());
     boolean hasMorePages = true;
     while ((hasMorePages || !dueKeys.isEmpty()) && pacer.hasTimeLeft()) {
       // The scan advances in every sweep, however many compactions are requested.
@@ -136,8 +128,7 @@ final class KeyExpiry {
         hasMorePages = scan.tryScanPage(dueKeys::add);
       }
       List<ByteString> keys = dueKeys.stream().limit(SWEEP_KEY_COUNT).toList();
-      KeySweep sweep =
-          new KeySweep(client, rule, script.getLayout(), statesKey, filter.getHorizon());
+      KeySweep sweep = new KeySweep(client, rule, script.getLayout(), filter.getHorizon());
       if (!keys.isEmpty() && script.tryCommitKeys(keys, sweep::planWrites)) {
         keys.forEach(dueKeys::remove);
       }

@@ -20,13 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import redis.clients.jedis.Jedis;
 
-/**
- * Plans the compaction or the removal of locked keys. It leaves the fields of other writers.
- *
- * @param statesKey the hash of a {@link ChangeFilter}
- */
-record KeySweep(
-    Jedis client, ExpiryRule rule, RowLayout layout, @Nullable String statesKey, long horizon) {
+/** Plans the compaction or the removal of locked keys. It leaves the fields of other writers. */
+record KeySweep(Jedis client, ExpiryRule rule, RowLayout layout, long horizon) {
   /** Those of the {@link RowLayout}, and the history. */
   static final List<byte[]> WINDOW_FIELDS =
       Script.encodeStrings(
@@ -41,9 +36,6 @@ record KeySweep(
     for (Group group : expired) {
       part.deleteFields(group.key, rule.windows().isPresent() ? WINDOW_FIELDS : layout.fields());
       new SumRules(layout, shared).resetCounts(part, group, listCountsKeys(shared));
-      if (statesKey != null) {
-        part.deleteField(statesKey.getBytes(UTF_8), group.key);
-      }
       Map<String, String> otherFields =
           Maps.filterEntries(
               requireNonNull(group.storedEntry).fieldsByTag(),

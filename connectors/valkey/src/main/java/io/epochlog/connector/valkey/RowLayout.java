@@ -1,5 +1,4 @@
 package io.epochlog.connector.valkey;
-import io.epochlog.connector.sql.window.ExpiryRule;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -8,6 +7,7 @@ import com.google.common.primitives.Ints;
 import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.client.connector.SinkClaim;
+import io.epochlog.connector.sql.window.ExpiryRule;
 import io.epochlog.core.schema.Column;
 import java.util.ArrayList;
 import java.util.List;

@@ -396,8 +396,7 @@ final class ValkeyConnection implements SinkConnection {
     session.runCall(
         client -> {
           if (expiry != null) {
-            String statesKey = filter == null ? null : filter.getStatesKey();
-            expiry.sweepKeys(client, requireNonNull(commitScript), statesKey, isForced);
+            expiry.sweepKeys(client, requireNonNull(commitScript), isForced);
           }
           return true;
         });

@@ -1,6 +1,5 @@
 package io.epochlog.connector.valkey;
 
-import com.google.common.primitives.Bytes;
 import io.epochlog.client.connector.MergeFunction;
 import io.epochlog.core.schema.ColumnType;
 import java.util.OptionalInt;

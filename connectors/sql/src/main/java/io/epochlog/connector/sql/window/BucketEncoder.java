@@ -114,7 +114,10 @@ final class BucketEncoder {
     System.arraycopy(text, 0, texts.reserveData(row, text.length), offset, text.length);
     texts.getOffsets()[row + 1] = offset + text.length;
     // No result depends on when a compaction happens.
-    boolean isDue = samplesCompactions && ThreadLocalRandom.current().nextInt(WindowLayout.BUCKETS_PER_COMPACTION) < buckets.getCount();
+    boolean isDue =
+        samplesCompactions
+            && ThreadLocalRandom.current().nextInt(WindowLayout.BUCKETS_PER_COMPACTION)
+                < buckets.getCount();
     output.getColumn(keyIndexes.length + 1).getLongVector(0)[row] =
         isDue ? WindowLayout.COMPACTION_DUE : buckets.computeSweepTime();
     output.getOperationCodes()[row] = Operation.INSERT.getCode();

@@ -59,7 +59,13 @@ public final class ExpiryFilter {
     if (rule.windows().isPresent()) {
       return new BucketEncoder(rule, horizon, samplesCompactions).encodeRows(rows, selected);
     }
-    return selected.length == rows.getRowCount() ? rows : copyRows(rows, selected);
+    if (selected.length == rows.getRowCount()) {
+      return rows;
+    }
+    RowBatch copy = new RowBatch(rows.getSchema());
+    copy.setEpoch(rows.getEpoch());
+    appendRows(rows, selected, copy);
+    return copy;
   }
 
   /**
@@ -71,13 +77,14 @@ public final class ExpiryFilter {
     RowBatch rows = changes.getRows();
     int[] selected = selectRows(rows, /* isCombined= */ true);
     if (rule.windows().isPresent()) {
-      return new BucketEncoder(rule, horizon, samplesCompactions).encodeChanges(changes, selected, mergesVnodes);
+      return new BucketEncoder(rule, horizon, samplesCompactions)
+          .encodeChanges(changes, selected, mergesVnodes);
     }
     if (selected.length == rows.getRowCount()) {
       return changes;
     }
     ChangeBatch copy = new ChangeBatch(rows.getSchema());
-    copy.getRows().appendRows(copyRows(rows, selected));
+    appendRows(rows, selected, copy.getRows());
     for (int row = 0; row < selected.length; row++) {
       copy.setEpoch(row, changes.getEpoch(selected[row]));
       for (int column = 0; column < rows.getSchema().getColumnCount(); column++) {
@@ -134,12 +141,9 @@ public final class ExpiryFilter {
         : 1;
   }
 
-  private static RowBatch copyRows(RowBatch rows, int[] selected) {
-    RowBatch copy = new RowBatch(rows.getSchema());
-    copy.setEpoch(rows.getEpoch());
+  private static void appendRows(RowBatch source, int[] selected, RowBatch target) {
     for (int row : selected) {
-      copy.appendRows(rows, row, row + 1);
+      target.appendRows(source, row, row + 1);
     }
-    return copy;
   }
 }

@@ -1,5 +1,6 @@
 package io.epochlog.connector.sql.window;
 
+import io.epochlog.client.connector.Aggregation;
 import io.epochlog.client.connector.ChangeBatch;
 import io.epochlog.client.connector.ExpiryContext;
 import io.epochlog.client.connector.SinkException;
@@ -131,7 +132,8 @@ public final class TableExpiry {
   /** See {@link ExpiryFilter#convertChanges}. */
   public ChangeBatch convertChanges(ChangeBatch changes) {
     pacer.recordChanges(changes.getRows().getRowCount());
-    return filter.convertChanges(changes, rule.aggregation().spansVnodes());
+    Aggregation groups = rule.aggregation();
+    return filter.convertChanges(changes, groups.spansVnodes() || groups.shardsByGroupKey());
   }
 
   /** Ends a transaction that was rolled back. */
