@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochlog.client.connector.ConnectorOptions;
 import io.epochlog.client.connector.ExpiryContext;
+import io.epochlog.client.connector.Sink;
 import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.connector.sql.Statements;
@@ -28,10 +29,15 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -149,6 +155,35 @@ class ExpiringTargetIT {
       driver.getConnection().readClaimedProgress();
       assertThat(List.of(store.countGroups("old_part"), store.countGroups("new_part")))
           .containsExactly(0L, 3L);
+    }
+  }
+
+  @Test
+  void letsSinkTasksCreateTheReadFunctionAtOnce() throws Exception {
+    WindowStore store = startStore("postgres");
+    ConnectorOptions query = createWindows("SELECT note, count(*) FROM log GROUP BY 1", "1d");
+    Schema schema = QueryPlans.getOutputSchema(SCHEMA, query.toSpec());
+    Sink sink = store.createSink("raced", query, schema);
+    SinkId id = new SinkId(UUID.randomUUID());
+    for (int generation = 1; generation <= 10; generation++) {
+      List<Callable<Integer>> claims = new ArrayList<>();
+      // The first generation creates the tables.
+      for (int vnode = 0; vnode < (generation == 1 ? 1 : 6); vnode++) {
+        SinkClaim claim =
+            new SinkClaim(id, new Generation(generation), 0, new VnodeRange(vnode, vnode + 1));
+        claims.add(
+            () -> {
+              try (SinkDriver driver = new SinkDriver(sink, schema, claim)) {
+                return driver.claimVnodes().size();
+              }
+            });
+      }
+      try (ExecutorService executor = Executors.newCachedThreadPool()) {
+        for (Future<Integer> claim : executor.invokeAll(claims)) {
+          assertThat(claim.get()).isOne();
+        }
+      }
+      postgres.executeSql("DROP FUNCTION raced_windows");
     }
   }
 

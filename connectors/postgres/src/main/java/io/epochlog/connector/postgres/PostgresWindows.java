@@ -125,25 +125,37 @@ final class PostgresWindows implements WindowDialect {
             .collect(joining(", "));
     // The comment makes the bodies of functions with different results differ.
     String body = "-- " + results.replaceAll("\\R", " ") + "\n" + buildBody(table, layout);
-    String sql = "SELECT FROM pg_proc WHERE oid = to_regprocedure(?) AND prosrc = ?";
-    if (Statements.queryRows(connection, sql, _ -> true, signature, body).isEmpty()) {
-      // The statements are one implicit transaction, which the first one serializes.
+    if (hasFunction(connection, signature, body)) {
+      return;
+    }
+    try {
+      // The statements are one implicit transaction.
       Statements.executeSql(
           connection,
           """
-          SELECT FROM %s FOR UPDATE; DROP FUNCTION IF EXISTS %s;
+          DROP FUNCTION IF EXISTS %s;
           CREATE FUNCTION %s(%s, timestamptz DEFAULT statement_timestamp())
           RETURNS TABLE (window_size text, window_start timestamptz, window_end timestamptz, %s)
           LANGUAGE plpgsql STABLE SET plan_cache_mode TO force_generic_plan SET enable_seqscan TO off SET jit TO off AS %s
           """
               .formatted(
-                  table.getHorizonTable(),
                   signature,
                   table.getReaderName(),
                   parameters,
                   results,
                   TransactionPrologue.quoteLiteral(body)));
+    } catch (SQLException e) {
+      // Another sink task may have created it meanwhile.
+      if (connection.isClosed() || !hasFunction(connection, signature, body)) {
+        throw e;
+      }
     }
+  }
+
+  private static boolean hasFunction(Connection connection, String signature, String body)
+      throws SQLException {
+    String sql = "SELECT FROM pg_proc WHERE oid = to_regprocedure(?) AND prosrc = ?";
+    return !Statements.queryRows(connection, sql, _ -> true, signature, body).isEmpty();
   }
 
   private static String buildBody(ExpiringTable table, WindowLayout layout) {
