@@ -7,15 +7,18 @@ import io.epochlog.simulation.invariant.CheckpointsMatchSource;
 import io.epochlog.simulation.invariant.RowsCommitOnceInOrder;
 import io.epochlog.simulation.invariant.SinksSeeOnlySavedRows;
 import io.epochlog.simulation.invariant.SinksWithLostRowsStayStopped;
+import io.epochlog.simulation.model.BucketSink;
 import io.epochlog.simulation.model.Coverage;
 import io.epochlog.simulation.model.Draws;
 import io.epochlog.simulation.model.SimulatedJob;
 import io.epochlog.simulation.model.SimulatedSink;
 import io.epochlog.simulation.model.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seed in which the coordinators return from a backup, before the blob nodes. The leader must
@@ -37,9 +40,12 @@ final class RollbackSimulation {
   private final RowsCommitOnceInOrder output;
   private final SinksWithLostRowsStayStopped stoppedSinks;
   private final RecoveryCheck recovery;
+  private final @Nullable BucketSink buckets;
+  private final List<Runnable> outageEnds = new ArrayList<>();
+  private boolean hasLostBucketRows;
   private boolean offering = true;
 
-  RollbackSimulation(World world) {
+  RollbackSimulation(World world, boolean shardsByGroupKey) {
     this.world = world;
     draws = world.getDraws();
     cluster = new SimulatedCluster(world);
@@ -50,6 +56,7 @@ final class RollbackSimulation {
             "job1",
             () -> draws.drawChance(0.5) ? 1 : draws.drawInt(2, 12),
             () -> draws.drawInt(1, 4));
+    buckets = shardsByGroupKey ? new BucketSink(world, job) : null;
     admin = new Administrator(world, cluster.config);
     output = new RowsCommitOnceInOrder(world);
     stoppedSinks = new SinksWithLostRowsStayStopped(world);
@@ -107,6 +114,9 @@ final class RollbackSimulation {
         .getJobBuilder()
         .setRetentionMs(RETENTION.toMillis())
         .setBacklogCapBytes(SimulatedJob.UNREACHABLE_CAP_BYTES);
+    if (buckets != null) {
+      submission.clearSinks().addSinks(buckets.drawSink());
+    }
     admin.sendRequest(Request.newBuilder().setSubmitJob(submission));
     recovery.waitUntil(
         "JobsAreAccepted",
@@ -125,6 +135,9 @@ final class RollbackSimulation {
   private void saveLostCheckpoints() {
     for (SimulatedSink sink : job.getSinks()) {
       sink.setMode(draws.drawChance(0.5) ? SimulatedSink.Mode.REFUSING : SimulatedSink.Mode.UP);
+    }
+    if (buckets != null && draws.drawChance(0.7)) {
+      buckets.getShards().forEach(shard -> outageEnds.add(shard.startOutage()));
     }
     runFor(draws.drawMillis(MIN_LOST_MILLIS, 15_000));
     offering = false;
@@ -147,6 +160,8 @@ final class RollbackSimulation {
     if (draws.drawChance(0.6)) {
       world.recordCoverage(Coverage.METADATA_LOSS_ACCEPTED);
       cluster.consensus.acceptLoss();
+      hasLostBucketRows =
+          buckets != null && buckets.findHighestSequence() > job.getSavedRows().getRowCount();
     } else {
       world.recordCoverage(Coverage.CURRENT_METADATA_RESTORED);
       cluster.coordinators.forEach(SimulatedHost::losePower);
@@ -155,6 +170,7 @@ final class RollbackSimulation {
     }
     runFor(draws.drawMillis(1, 20_000));
     job.getSinks().forEach(sink -> sink.setMode(SimulatedSink.Mode.UP));
+    outageEnds.forEach(Runnable::run);
     offering = true;
     runFor(Duration.ofSeconds(20));
     offering = false;
@@ -163,6 +179,13 @@ final class RollbackSimulation {
   private void checkDelivery() {
     recovery.waitUntil("EveryOfferedRowIsSaved", recovery::describeUnsavedRows);
     recovery.waitUntil("ReplicasAreRepaired", recovery::describeDamagedReplicas);
+    if (buckets != null) {
+      // A commit to a bucket with lost rows is a violation.
+      recovery.waitUntil(
+          "EverySavedRowIsDelivered",
+          () -> hasLostBucketRows ? "" : buckets.describeUndeliveredRows());
+      return;
+    }
     for (SimulatedSink sink : job.getSinks()) {
       if (stoppedSinks.hasLostRows(sink)) {
         world.recordCoverage(Coverage.SINK_AHEAD_OF_ACCEPTED_LOSS);

@@ -33,6 +33,7 @@ enum Scenario {
   RUNS(FaultModel.RUNS, false),
   SHUFFLE(FaultModel.SHUFFLE, false),
   ROLLBACK(FaultModel.ROLLBACK, false),
+  SHUFFLE_ROLLBACK(FaultModel.ROLLBACK, false),
   OVERLOADED_LEADER(FaultModel.OVERLOADED_LEADER, false),
   OVERLOADED_ELECTION(FaultModel.OVERLOADED_ELECTION, false),
   RAFT(FaultModel.RAFT, false);

@@ -45,7 +45,7 @@ final class ShuffleSimulation implements Observer {
   private final RecoveryCheck recovery;
   private final SimulatedJob job;
   private final BucketSink sink;
-  private final NewSink.Builder submitted;
+  private final NewSink submitted;
   private boolean offering = true;
   private boolean wasRestored;
   private long truncatedRowCount;
@@ -59,9 +59,7 @@ final class ShuffleSimulation implements Observer {
     recovery = new RecoveryCheck(world, cluster, admin, new RowsCommitOnceInOrder(world));
     job = new SimulatedJob(world, "job");
     sink = new BucketSink(world, job);
-    job.setBucketSink(sink);
-    submitted = job.drawSink().toBuilder();
-    sink.describeSink(submitted.getSpecBuilder());
+    submitted = sink.drawSink();
   }
 
   void runPhases() {
@@ -79,7 +77,9 @@ final class ShuffleSimulation implements Observer {
     job.getSource().offerRows(1);
     recovery.raiseCaps();
     recovery.waitUntil("EveryOfferedRowIsSaved", recovery::describeUnsavedRows);
-    recovery.waitUntil("EverySavedRowIsDelivered", this::describeUndeliveredRows);
+    recovery.waitUntil(
+        "EverySavedRowIsDelivered",
+        () -> recovery.describeUnsavedRows() + sink.describeUndeliveredRows());
     recovery.checkReclamation();
   }
 
@@ -237,14 +237,6 @@ final class ShuffleSimulation implements Observer {
                       .setSinkName(submitted.getSpec().getName())
                       .setRewindNumber(getSinkState().getClaims().getRewindCount() + 1)));
     }
-  }
-
-  private String describeUndeliveredRows() {
-    long savedCount = job.getSavedRows().getRowCount();
-    return recovery.describeUnsavedRows()
-        + (sink.findLowestSequence() == savedCount
-            ? ""
-            : "a bucket has %d of %d rows".formatted(sink.findLowestSequence(), savedCount));
   }
 
   private SinkState getSinkState() {

@@ -205,7 +205,8 @@ final class Simulation {
               observeResponses(world);
               new ShuffleSimulation(world).runPhases();
             }
-            case ROLLBACK -> new RollbackSimulation(world).runPhases();
+            case ROLLBACK, SHUFFLE_ROLLBACK ->
+                new RollbackSimulation(world, scenario == Scenario.SHUFFLE_ROLLBACK).runPhases();
             case CONSUMER -> new ConsumerSimulation(world).runPhases();
             case CONSUMER_BARRIERS -> {
               world.enableOrderBarriers(/* hasKeyedSinks= */ false);

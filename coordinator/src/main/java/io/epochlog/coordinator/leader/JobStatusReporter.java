@@ -100,7 +100,7 @@ final class JobStatusReporter {
       status.addAllWriters(listOwners(plan));
     }
     if (request.getTiming() && (detailed || request.getDetailedJobName().isEmpty())) {
-      new TimingReporter(term.getStageTimes(), log, this::computeLagMillis).addTiming(status);
+      new TimingReporter(term.getStageTimes(), job, log, this::computeLagMillis).addTiming(status);
     }
     return status.build();
   }

@@ -6,6 +6,8 @@ import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.coordinator.term.StageTimes;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
+import io.epochlog.rpc.GroupSharding;
+import io.epochlog.rpc.proto.CheckpointRecord;
 import io.epochlog.rpc.proto.JobStatus;
 import io.epochlog.rpc.proto.ShardTiming;
 import io.epochlog.rpc.proto.SinkStatus;
@@ -17,12 +19,18 @@ import java.util.function.ToLongFunction;
 /** Adds the stages' durations and the shards' lags to the status of a job. */
 final class TimingReporter {
   private final StageTimes times;
+  private final JobController controller;
   private final LogState log;
   private final ToLongFunction<Epoch> lagMillisOfEpoch;
 
   /** {@code lagMillisOfEpoch} returns the lag of a reader that has committed through an epoch. */
-  TimingReporter(StageTimes times, LogState log, ToLongFunction<Epoch> lagMillisOfEpoch) {
+  TimingReporter(
+      StageTimes times,
+      JobController controller,
+      LogState log,
+      ToLongFunction<Epoch> lagMillisOfEpoch) {
     this.times = times;
+    this.controller = controller;
     this.log = log;
     this.lagMillisOfEpoch = lagMillisOfEpoch;
   }
@@ -50,6 +58,9 @@ final class TimingReporter {
 
   private ShardTiming.Builder describeShard(SinkState sink, int index) {
     VnodeRange vnodes = log.getAllVnodes().getPart(index, sink.getSpec().getShardCount());
+    if (GroupSharding.isEnabled(sink.getSpec())) {
+      return describeBuckets(sink, vnodes).setShardIndex(index);
+    }
     long backlogRows = 0;
     for (int vnode = vnodes.start(); vnode < vnodes.end(); vnode++) {
       backlogRows += log.getSaved().getSequence(vnode) - sink.getTruncated().getSequence(vnode);
@@ -59,5 +70,24 @@ final class TimingReporter {
         .setBacklogRows(backlogRows)
         .setLagMs(
             backlogRows == 0 ? 0 : lagMillisOfEpoch.applyAsLong(sink.getTruncatedEpoch(vnodes)));
+  }
+
+  /** A shard may be ahead of the truncation. Its backlog is all rows of the log after its epoch. */
+  private ShardTiming.Builder describeBuckets(SinkState sink, VnodeRange buckets) {
+    Epoch truncated = sink.getTruncatedEpoch(log.getAllVnodes());
+    Epoch epoch =
+        new Epoch(
+            Math.max(
+                truncated.value(),
+                controller.getSinkEntry(sink).readers().getBucketEpoch(buckets)));
+    long backlogRows =
+        epoch.equals(truncated) || log.getHistory().isEvictedAfter(epoch)
+            ? log.getBacklogRows(sink)
+            : log.getHistory().getRecordsAfter(epoch).stream()
+                .mapToLong(CheckpointRecord::getRowCount)
+                .sum();
+    return ShardTiming.newBuilder()
+        .setBacklogRows(backlogRows)
+        .setLagMs(backlogRows == 0 ? 0 : lagMillisOfEpoch.applyAsLong(epoch));
   }
 }

@@ -5,6 +5,7 @@ import io.epochlog.coordinator.proto.Truncate;
 import io.epochlog.coordinator.state.LogState;
 import io.epochlog.coordinator.state.Refusals;
 import io.epochlog.coordinator.state.sink.SinkState;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.rpc.GroupSharding;
 import io.epochlog.rpc.VnodeRanges;
 import io.epochlog.rpc.proto.BucketDirective;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,17 @@ final class BucketTracker {
     if (!error.isEmpty()) {
       status.setState("stopped").setLastError(error);
     }
+  }
+
+  /**
+   * Returns the last epoch that the sink tasks of {@code buckets} have reported for all of them.
+   */
+  long getCommittedEpoch(VnodeRange buckets) {
+    return IntStream.range(0, producers.size())
+        .filter(index -> buckets.contains(producers.get(index).getVnodes().getStart()))
+        .mapToLong(index -> committedEpochs[index])
+        .min()
+        .orElse(0);
   }
 
   /** Takes the latest report of a running sink task. */

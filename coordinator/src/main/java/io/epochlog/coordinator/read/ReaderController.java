@@ -320,6 +320,13 @@ public final class ReaderController {
         .toList();
   }
 
+  /**
+   * See {@link BucketTracker#getCommittedEpoch(VnodeRange)}. It is 0 for a sink without buckets.
+   */
+  public long getBucketEpoch(VnodeRange range) {
+    return buckets == null ? 0 : buckets.getCommittedEpoch(range);
+  }
+
   /** See {@link UnjudgedShards}. */
   public List<Integer> listUnjudgedShards() {
     followGeneration();

@@ -104,6 +104,30 @@ class QueryEntryTest {
   }
 
   @Test
+  void shardsGroupsWithoutTheKeyByTheirHashIfTheSinkAndTheLevelAllowIt() throws IOException {
+    String byCard = "query: 'SELECT card, last(amount) FROM log GROUP BY 1'";
+    String sqlite = "type: sqlite, path: a.db, ";
+    assertThat(parsePlan(POSTGRES + GROUPS).getGrouping().getShardsByGroupKey()).isTrue();
+    for (String sink :
+        List.of(POSTGRES + byCard, POSTGRES + "shard_by: vnode, " + GROUPS, sqlite + GROUPS)) {
+      assertThat(parsePlan(sink).getGrouping().getShardsByGroupKey()).isFalse();
+    }
+    String option = "shard_by: group_key, ";
+    assertRefusal(POSTGRES + option + FILTER, "shard_by: group_key requires a query with GROUP BY");
+    assertRefusal(POSTGRES + option + byCard, "needs ORDER BY");
+    assertRefusal(sqlite + option + GROUPS, "not supported by sink type sqlite");
+    assertRefusal(POSTGRES + "shard_by: groupkey, " + GROUPS, "group_key");
+    assertRefusal(
+        "type: postgres, url: ['jdbc:postgresql://a/a', 'jdbc:postgresql://b/a'], shard_by: vnode, "
+            + GROUPS,
+        "or set shard_by: group_key");
+
+    connectors = connectors.withFeatureLevel(FeatureLevel.V0_5);
+    assertThat(parsePlan(POSTGRES + GROUPS).getGrouping().getShardsByGroupKey()).isFalse();
+    assertRefusal(POSTGRES + option + GROUPS, "feature level 0.6");
+  }
+
+  @Test
   void plansWindowsInAscendingOrderWithNestedResolutions() throws IOException {
     QueryPlan plan =
         parsePlan(

@@ -13,9 +13,9 @@ import io.epochlog.client.query.GroupHash;
 import io.epochlog.core.id.Epoch;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.row.Operation;
+import io.epochlog.rpc.proto.NewSink;
 import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryPlan;
-import io.epochlog.rpc.proto.SinkSpec;
 import io.epochlog.simulation.model.BucketStore.Bucket;
 import io.epochlog.simulation.model.BucketStore.Group;
 import java.util.HashMap;
@@ -59,13 +59,17 @@ public final class BucketSink implements Sink {
     highestSequences = new long[job.getVnodeCount()];
   }
 
-  /** Makes {@code spec} that of this sink. */
-  public void describeSink(SinkSpec.Builder spec) {
-    spec.setShardCount(shards.size())
+  /** Draws the sink's submission, and makes it take the place of the job's other sinks. */
+  public NewSink drawSink() {
+    job.setBucketSink(this);
+    NewSink.Builder sink = job.drawSink().toBuilder();
+    sink.getSpecBuilder()
+        .setShardCount(shards.size())
         .setMaxConnections(maxConnections)
         .setCoordinated(false)
         .getConnectorBuilder()
         .setQuery(createPlan());
+    return sink.build();
   }
 
   public List<BucketStore> getShards() {
@@ -77,8 +81,8 @@ public final class BucketSink implements Sink {
     faultProbability = probability;
   }
 
-  /** Returns the lowest sequence that the shards now have in any bucket. */
-  public long findLowestSequence() {
+  /** Returns an empty string if every bucket now has all saved rows. */
+  public String describeUndeliveredRows() {
     VnodeRange buckets = new VnodeRange(0, job.getVnodeCount());
     long lowest = Long.MAX_VALUE;
     for (int index = 0; index < shards.size(); index++) {
@@ -87,10 +91,16 @@ public final class BucketSink implements Sink {
         lowest = Math.min(lowest, shards.get(index).getSequence(bucket));
       }
     }
-    return lowest;
+    long savedCount = job.getSavedRows().getRowCount();
+    return lowest == savedCount ? "" : "a bucket has %d of %d rows".formatted(lowest, savedCount);
   }
 
-  /** Like {@link #findLowestSequence}, but counts the commits that were lost too. */
+  /** Returns the highest sequence of any commit. */
+  public long findHighestSequence() {
+    return Longs.max(highestSequences);
+  }
+
+  /** Returns the sequence that every bucket has reached, counting the commits that were lost. */
   public long findLowestCommittedSequence() {
     return Longs.min(highestSequences);
   }

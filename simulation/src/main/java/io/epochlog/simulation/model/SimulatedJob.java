@@ -72,8 +72,7 @@ public final class SimulatedJob {
     return source;
   }
 
-  /** Makes {@code sink} take the place of this job's sinks in the workers. */
-  public void setBucketSink(BucketSink sink) {
+  void setBucketSink(BucketSink sink) {
     bucketSink = sink;
   }
 

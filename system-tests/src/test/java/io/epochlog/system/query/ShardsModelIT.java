@@ -173,6 +173,20 @@ class ShardsModelIT {
                     sink ->
                         readRows(firstShard, sql.formatted(sink.getSinkId()))
                             .equals(List.of(List.of(Integer.toString(log.getRows().size()))))));
+    cluster.waitForJob(
+        "the status shows which shard is behind",
+        _ ->
+            cluster
+                .getAdmin()
+                .getStatus(JOB_NAME, /* hasTiming= */ true)
+                .getJobs(0)
+                .getSinksList()
+                .stream()
+                .allMatch(
+                    sink ->
+                        sink.getShards(0).getBacklogRows() == 0
+                            && sink.getShards(1).getBacklogRows()
+                                == log.getRows().size() - truncatedRowCount));
     assertThat(cluster.getJob().getSinksList())
         .allMatch(sink -> sink.getCommittedRows() == truncatedRowCount);
     secondShard.start();
