@@ -115,9 +115,7 @@ public final class BucketBatch {
    * @param hasBuckets whether each change has its bucket instead of its vnode
    */
   public Reader openReader(BitSet buckets, boolean hasBuckets) {
-    return sorted == null
-        ? new RowReader(hasBuckets)
-        : sorted.openReader(buckets, true, hasBuckets);
+    return sorted == null ? new RowReader(hasBuckets) : sorted.openReader(buckets, hasBuckets);
   }
 
   public long getAllocatedBytes() {
@@ -185,7 +183,7 @@ public final class BucketBatch {
     end = endPoints;
     endSequence = sequence;
     if (!singleRows) {
-      sorted = BucketChanges.fromTable(context, table);
+      sorted = BucketChanges.fromTable(context, table, /* rangeSize= */ 1);
       sorted.countChanges(countsByBucket);
     }
   }

@@ -9,7 +9,9 @@ import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
-/** Combined changes in the order of their buckets, or single rows in log order. Immutable. */
+/**
+ * Combined changes in the order of their ranges of buckets, or single rows in log order. Immutable.
+ */
 final class BucketChanges {
   private interface Copier {
     void appendChanges(int[] entries, int from, int to, ChangeBatch output);
@@ -19,10 +21,17 @@ final class BucketChanges {
   private final Copier copier;
   private final IntUnaryOperator bucketByEntry;
   private final int[] entries;
+  private final int rangeSize;
   private final long allocatedBytes;
 
   private BucketChanges(
-      Schema schema, Copier copier, IntUnaryOperator bucketByEntry, int[] entries, long bytes) {
+      Schema schema,
+      Copier copier,
+      IntUnaryOperator bucketByEntry,
+      int[] entries,
+      int rangeSize,
+      long bytes) {
+    this.rangeSize = rangeSize;
     this.schema = schema;
     this.copier = copier;
     this.bucketByEntry = bucketByEntry;
@@ -30,13 +39,22 @@ final class BucketChanges {
     allocatedBytes = bytes + (long) Integer.BYTES * entries.length;
   }
 
-  /** Takes {@code table}, which gets no more changes. */
-  static BucketChanges fromTable(ShuffleContext context, GroupTable table) {
+  /**
+   * Takes {@code table}, which gets no more changes.
+   *
+   * @param rangeSize the buckets whose changes keep the table's order. Copying those reads memory
+   *     in one direction.
+   */
+  static BucketChanges fromTable(ShuffleContext context, GroupTable table, int rangeSize) {
     return new BucketChanges(
         context.definition().getSchema(),
         table::appendChanges,
         table::getBucket,
-        sortEntries(table.getGroupCount(), table::getBucket, context.getBucketCount()),
+        sortEntries(
+            table.getGroupCount(),
+            group -> table.getBucket(group) / rangeSize,
+            context.getBucketCount() / rangeSize + 1),
+        rangeSize,
         table.getAllocatedBytes());
   }
 
@@ -54,6 +72,7 @@ final class BucketChanges {
         },
         row -> buckets[row],
         sortEntries(rows.getRowCount(), rows::getVnode, context.getBucketCount()),
+        /* rangeSize= */ context.getBucketCount(),
         rows.getAllocatedBytes() + (long) Integer.BYTES * buckets.length);
   }
 
@@ -71,12 +90,11 @@ final class BucketChanges {
   /**
    * Returns a reader of the changes of {@code buckets}.
    *
-   * @param isByBucket whether the changes are from {@link #fromTable}
    * @param hasBuckets whether each change has its bucket instead of its vnode
    */
-  BucketBatch.Reader openReader(BitSet buckets, boolean isByBucket, boolean hasBuckets) {
-    int from = isByBucket ? findFirstIndex(buckets.nextSetBit(0)) : 0;
-    int to = isByBucket ? findFirstIndex(buckets.length()) : entries.length;
+  BucketBatch.Reader openReader(BitSet buckets, boolean hasBuckets) {
+    int from = findFirstIndex(buckets.nextSetBit(0) / rangeSize);
+    int to = findFirstIndex(Math.ceilDiv(buckets.length(), rangeSize));
     return new Reader(
         Arrays.stream(entries, from, to)
             .filter(entry -> buckets.get(bucketByEntry.applyAsInt(entry)))
@@ -84,11 +102,11 @@ final class BucketChanges {
         hasBuckets);
   }
 
-  private int findFirstIndex(int bucket) {
+  private int findFirstIndex(int range) {
     int low = 0;
     for (int high = entries.length; low < high; ) {
       int middle = (low + high) >>> 1;
-      if (bucketByEntry.applyAsInt(entries[middle]) < bucket) {
+      if (bucketByEntry.applyAsInt(entries[middle]) / rangeSize < range) {
         low = middle + 1;
       } else {
         high = middle;

@@ -11,6 +11,7 @@ import io.epochlog.client.query.QueryEvaluator;
 import io.epochlog.core.block.EncodedBlock;
 import io.epochlog.core.row.RowBatch;
 import io.epochlog.rpc.proto.FailedRow;
+import io.epochlog.rpc.proto.FetchChunksRequest;
 import io.epochlog.rpc.proto.ShuffleCursor;
 import io.epochlog.rpc.proto.TruncationPoints;
 import io.epochlog.worker.combine.GroupTable;
@@ -43,6 +44,7 @@ final class ChunkBuilder implements QueryEvaluator.OutputConsumer {
 
   private final ShuffleContext context;
   private final boolean singleRows;
+  private final int bucketsPerOwner;
   private final QueryEvaluator evaluator;
   private final long[] nextSequences;
   private final List<Chunk> finished = new ArrayList<>();
@@ -60,10 +62,11 @@ final class ChunkBuilder implements QueryEvaluator.OutputConsumer {
   /** That of the rows since the last whole epoch, or 0. */
   private long openEpoch;
 
-  ChunkBuilder(ShuffleContext context, ShuffleCursor start, boolean singleRows) {
+  ChunkBuilder(ShuffleContext context, FetchChunksRequest request) {
     this.context = context;
-    this.start = start;
-    this.singleRows = singleRows;
+    start = request.getStart();
+    singleRows = request.getSingleRows();
+    bucketsPerOwner = Math.ceilDiv(context.getBucketCount(), request.getOwnerCount());
     evaluator = context.query().createEvaluator();
     nextSequences = Longs.toArray(ShuffleCursors.getNextSequences(start));
     skipsRows = start.getNextSequencesCount() > 0;
@@ -173,7 +176,7 @@ final class ChunkBuilder implements QueryEvaluator.OutputConsumer {
     BucketChanges changes =
         singleRows
             ? BucketChanges.fromRows(context, rows, epoch)
-            : BucketChanges.fromTable(context, table);
+            : BucketChanges.fromTable(context, table, Math.ceilDiv(bucketsPerOwner, 2));
     finished.add(new Chunk(epoch, start, end, changes, incompleteBuckets, failedRowsByBucket));
     start = end;
     table = new GroupTable(context.definition());

@@ -224,8 +224,7 @@ public final class ChunkProducer {
               ByteString.copyFrom(
                   incomplete.get(request.getOwnerId(), context.getBucketCount()).toByteArray()))
           .setMemoryBytes(ShuffleCursors.estimateMemoryBytes(chunk.end()));
-      encodeChanges(
-          chunk.changes().openReader(buckets, !request.getSingleRows(), false), codec, encoded);
+      encodeChanges(chunk.changes().openReader(buckets, /* hasBuckets= */ false), codec, encoded);
       if (!chunk.failedRowsByBucket().isEmpty()) {
         buckets.stream()
             .forEach(bucket -> encoded.addAllFailedRows(chunk.failedRowsByBucket().get(bucket)));

@@ -67,7 +67,7 @@ final class ChunkScan {
     singleRows = request.getSingleRows();
     end = request.getStart();
     startNanos = loop.getNanoTime();
-    builder = new ChunkBuilder(context, end, singleRows);
+    builder = new ChunkBuilder(context, request);
     context.reader().memory().addSinkTask(context.log().getSinkId());
     stream =
         new EpochStream(
