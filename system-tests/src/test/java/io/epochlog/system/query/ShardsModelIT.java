@@ -163,15 +163,16 @@ class ShardsModelIT {
     secondShard.stopImmediately();
     crashNode("worker-" + random.nextInt(2), writeRows);
     writeRows.run();
-    String sql =
-        "SELECT min(sequence_sum / (end_vnode - start_vnode)) FROM epochlog_progress WHERE end_vnode > start_vnode AND sink_id = '%s'";
     cluster.waitForJob(
         "the first shard is current",
         job ->
             job.getSinksList().stream()
                 .allMatch(
                     sink ->
-                        readRows(firstShard, sql.formatted(sink.getSinkId()))
+                        readRows(
+                                firstShard,
+                                "SELECT min(sequence_sum / (end_vnode - start_vnode)) FROM epochlog_progress WHERE end_vnode > start_vnode AND sink_id = '%s'"
+                                    .formatted(sink.getSinkId()))
                             .equals(List.of(List.of(Integer.toString(log.getRows().size()))))));
     cluster.waitForJob(
         "the status shows which shard is behind",
