@@ -4,7 +4,7 @@
 
 Every change of leader started a new generation: all writers dropped their open epoch and reopened their sources. With 120 workers that took 1.1 to 1.8 s of a failover, and every split was sent again. The leader did this because it could not know which barriers its predecessor had issued.
 
-It can know. One checkpoint is open at a time, so the only barrier that any leader can have issued is that of the next epoch.
+It can know. One checkpoint is open at a time, so the only barrier that any leader can have issued is that of the next epoch. ([Several are open now](planned-barriers.md).)
 
 ## Design
 
