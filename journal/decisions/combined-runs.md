@@ -12,7 +12,7 @@ In 0.5.0 a restart of the readers read the whole backlog again: 2.7 times the ca
 | A successor asks every blob node for runs | Not built. That is 26,000 requests for 240 sink tasks, and one frozen node delays all. A node also cannot tell whether a run's checkpoints have survived a restore. |
 | Files under leases on two blob nodes, listed in the leader's memory | Chosen. No command changed, and a lost catalog is published again within 5 s. |
 
-A change of leader while a sink task was down then lost its runs, which one machine with both roles causes by itself. So the leader now also passes new sections through Raft, at most 128 KiB a second, into a cache of 8 MiB that no snapshot has. Blob nodes that republish runs would have needed the sections' metadata and a new periodic message. A member that has restarted since lacks older entries until the next runs. The leader accepts a publication only with checkpoints that its log has, so a restore from a backup needs no further rule.
+The price is that a change of leader while a sink task is down loses its runs, as does a restart of the whole cluster. The leader accepts a publication only with checkpoints that its log has, so a restore from a backup needs no further rule.
 
 A table stays in memory after its *snapshot* is written. Replacing every table with a run would have been simpler, but runs are evicted when disks fill, which is at the end of a long outage, and 0.5.0 would then have been faster.
 
@@ -61,4 +61,5 @@ A sink that keeps up sends one request when a task starts, and writes no byte; `
 ## Open
 
 - A backlog without runs, such as a new sink's, has lost the [pipelined passes](pipelined-catch-up.md), and writes snapshots while it is read. That was not timed, nor was an upsert whose vnode needs windows.
+- Passing new sections through Raft, into a cache on each member that no snapshot has, would keep runs across a change of leader. It was built in 150 lines, and is not on main: its entries shift the simulator's random draws, and two seeds then break invariants of other mechanisms. In `external-blob-node-fault`, a writer with 10% packet loss opened 8 blobs in a minute against a bound of 7, in one of 260 seeds. In `small-disks`, `BlobBalancer` moved nothing to an added node, probably because a second job's short-lived blobs kept filling it.
 - `RepeatEstimator` still stops at keys of about 30 times the memory, although runs could go further.

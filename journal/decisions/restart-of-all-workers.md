@@ -46,7 +46,26 @@ So runs did work: the restarted workers read 60 to 230 MB of a backlog of 1,700 
 
 With a billion cards' share of one worker (8.3M keys, 20M rows, 34 vnodes), on one core beside a one-core server, the server was busy from 7 s after the restart until the end at 54.5 s. It needed 45.6 s.
 
-RESULTS
+The same backlog without a restart, on three connections, with the server stopped after 30 s: 71% was committed by then, and the rest 17 s after its return. So the interruption cost little. The page cache was warm; on a cold disk, the first transactions may take most of such a period.
+
+## Results
+
+Three rounds on an otherwise idle machine, alternating with 0.5.0. Every run verified its rows. The two runs of each pair in the second table ran at the same time, on six cores each, and beside those of `af0dfd3c` in the first.
+
+| `bench --features --outage 50s --pause-source`, 25.5M rows over 2.5M keys, eight cores | Seconds |
+|---|---|
+| 0.5.0, `--restart-readers` | 12.3; 10.0; 9.8 |
+| `af0dfd3c`, `--restart-readers` | 8.1; 6.8; 6.0 |
+| `af0dfd3c`, no restart | 5.0; 4.3; 4.3 |
+
+**The ratios are 1.62, 1.57 and 1.39, so the aim of 1.5 is narrowly missed.** A restart adds 1.7 to 3.1 s, mostly the JVM's start and the claims. `bench` creates the cache before such a run.
+
+| 70M rows over 12M keys | Seconds | Writes for a key |
+|---|---|---|
+| 128 MiB of heap | 79.7; 67.0; 72.3 | 1.00 |
+| 4 GiB | 71.2; 57.5; 58.1 | 1.00 to 1.01 |
+
+The ratios are 1.12, 1.17 and 1.24, against an aim of 1.25. No change was aimed at them, and one pair on a busy machine had 1.35.
 
 ## Not built
 
