@@ -13,10 +13,7 @@ import io.epochlog.client.connector.ReplacementKind;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.core.row.Operation;
-import io.epochlog.core.schema.Column;
 import io.epochlog.core.schema.Schema;
-import io.epochlog.rpc.proto.QueryColumn;
-import io.epochlog.rpc.proto.QueryPlan;
 import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.FakeCatalog;
 import io.epochlog.testing.SinkDriver;
@@ -26,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -544,31 +540,5 @@ class SumCountsTest extends ValkeyFixture {
     return new CountedSum(
         claimVnodes(catalog.submitJob(schema, splitId).addSink(options).createDriver(0)),
         isRowCountFirst);
-  }
-
-  private ConnectorOptions createSums(Schema schema) {
-    return createSums(schema, "_row_count", name -> "_count_" + name);
-  }
-
-  /** Plans a nullable sum for each column outside the key that is no count. */
-  private ConnectorOptions createSums(
-      Schema schema, String rowCountName, UnaryOperator<String> valueCountNameBySum) {
-    QueryPlan.Builder plan = QueryPlan.newBuilder();
-    plan.getGroupingBuilder().setAcceptsRetractions(true);
-    for (Column column : schema.columns()) {
-      QueryColumn.Builder planned = plan.addColumnsBuilder().setName(column.name());
-      String valueCountName = valueCountNameBySum.apply(column.name());
-      boolean isInternal = column.name().startsWith("_");
-      if (isInternal || List.of(rowCountName, valueCountName).contains(column.name())) {
-        planned.setAggregate(QueryColumn.Aggregate.COUNT).setInternal(isInternal);
-      } else if (!schema.key().contains(column.name())) {
-        planned
-            .setAggregate(QueryColumn.Aggregate.SUM)
-            .getSumCountsBuilder()
-            .setRowCountIndex(schema.findColumnIndex(rowCountName))
-            .setValueCountIndex(schema.findColumnIndex(valueCountName));
-      }
-    }
-    return createOptions(server.getUrl()).withQuery(plan.build());
   }
 }

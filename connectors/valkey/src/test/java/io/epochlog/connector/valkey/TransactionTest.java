@@ -11,11 +11,15 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.collect.Maps;
+import io.epochlog.client.connector.ConnectorOptions;
+import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
+import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
 import io.epochlog.testing.SinkDriver;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +121,40 @@ class TransactionTest extends ValkeyFixture {
     driver.addRow(0, "a", 1, 1).commitRows();
 
     assertThat(openClient().hmget("card:a", "v0", "v1")).containsExactly("2", "2");
+  }
+
+  /**
+   * A null sum has no field that {@code WATCH} could report, so only the lock protects its counts.
+   */
+  @Test
+  void countsTheNullsOfTwoConnectionsThatCommitOneKeyAtOnce() throws Exception {
+    Schema schema = createKeyedSchema(1, "id", "total", "_row_count", "_count_total");
+    SinkDriver other =
+        claimVnodes(
+            new SinkDriver(
+                new ValkeySinkFactory().createSink(createSums(schema), schema),
+                schema,
+                new SinkClaim(claim.sinkId(), claim.generation(), 0, new VnodeRange(300, 301))));
+    other.addRow(300, "a", null, 1, 0).commitRows();
+    other.addRow(300, "a", null, 1, 0);
+    AtomicBoolean hasInterrupted = new AtomicBoolean();
+    ConnectorOptions options =
+        interceptCommands(
+            createSums(schema),
+            command -> {
+              if ((command.contains("MULTI") || command.contains("COMMIT_ALL_PARTS"))
+                  && !hasInterrupted.getAndSet(true)) {
+                assertThatCode(other::commitRows).doesNotThrowAnyException();
+              }
+              return true;
+            });
+
+    openDriver(options, schema).addRow(0, "a", null, 1, 0).commitRows();
+
+    Jedis client = openClient();
+    assertThat(client.keys("epochlog:counts:*"))
+        .map(key -> client.hget(key, "card:a"))
+        .containsExactly("3 0");
   }
 
   private SinkDriver prepareCommit() throws Exception {

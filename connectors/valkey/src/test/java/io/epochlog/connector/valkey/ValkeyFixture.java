@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -133,6 +134,32 @@ abstract class ValkeyFixture {
     plan.addColumnsBuilder().setName("id");
     for (QueryColumn.Aggregate aggregate : aggregates) {
       plan.addColumnsBuilder().setAggregate(aggregate);
+    }
+    return createOptions(server.getUrl()).withQuery(plan.build());
+  }
+
+  ConnectorOptions createSums(Schema schema) {
+    return createSums(schema, "_row_count", name -> "_count_" + name);
+  }
+
+  /** Plans a nullable sum for each column outside the key that is no count. */
+  ConnectorOptions createSums(
+      Schema schema, String rowCountName, UnaryOperator<String> valueCountNameBySum) {
+    QueryPlan.Builder plan = QueryPlan.newBuilder();
+    plan.getGroupingBuilder().setAcceptsRetractions(true);
+    for (Column column : schema.columns()) {
+      QueryColumn.Builder planned = plan.addColumnsBuilder().setName(column.name());
+      String valueCountName = valueCountNameBySum.apply(column.name());
+      boolean isInternal = column.name().startsWith("_");
+      if (isInternal || List.of(rowCountName, valueCountName).contains(column.name())) {
+        planned.setAggregate(QueryColumn.Aggregate.COUNT).setInternal(isInternal);
+      } else if (!schema.key().contains(column.name())) {
+        planned
+            .setAggregate(QueryColumn.Aggregate.SUM)
+            .getSumCountsBuilder()
+            .setRowCountIndex(schema.findColumnIndex(rowCountName))
+            .setValueCountIndex(schema.findColumnIndex(valueCountName));
+      }
     }
     return createOptions(server.getUrl()).withQuery(plan.build());
   }
