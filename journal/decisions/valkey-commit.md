@@ -1,5 +1,7 @@
 # Valkey's commit: merge in the worker, write in a script
 
+[A watched transaction](valkey-transaction.md) has since replaced this commit's script, `sole_writer` and the list's Lua, and has ended the first three things that it gave up.
+
 **Problem.** At 200,000 rows/s and a 100 ms interval, Valkey took 12,800 ns a row, as much as PostgreSQL, and 220 bytes a card. The targets were 0.55 times that time, and 150 bytes. The memory is met. **The time is not:** it is about 0.73.
 
 All figures are the server's CPU time, with Valkey 9.1 and an append-only file, a count and a sum, and Zipf 0.8. The machine's load was 10 to 130 unless it is called quiet. Every run verified its totals.

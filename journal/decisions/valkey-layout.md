@@ -6,7 +6,7 @@ The [new commit](valkey-commit.md) had to fit features that are not built yet, s
 |---|---|---|
 | A group | One hash, with a field for each selected column | Built, as in 0.5.0 |
 | Counts that tell a sum of zero from null | One field for each key in `epochlog:counts:…` or `epochlog:job-counts:…` | Built, as in 0.5.0 |
-| The key list | Digests in `epochlog:key-digests:N:PREFIX` | Built |
+| The key list | Digests in `epochlog:key-digests:N:PREFIX`, and their latest changes in `epochlog:key-updates:N:PREFIX` | Built |
 | Progress | One field for each vnode in the sink's progress hash | Built, as in 0.5.0 |
 | State of `avg`, a variance or `ORDER BY` | Further fields of the group's hash, whose names start with `_` | Decided |
 | A window's bucket | One field `RESOLUTION_SECONDS:START_SECONDS` of the group's hash. Its value is a JSON array with the text of each state column. | Decided |
