@@ -49,3 +49,21 @@ So an exchange costs 0.3 to 0.4 ms whatever its size. One for each worker and ch
 ## Wrong guess
 
 "The slowest writer sets the pace", from the [previous run](time-table-writer-groups.md). Its leader seemed 10% idle, and the late reports were mostly the leader's own queue.
+
+## With planned barriers and relays, at `d8ebc478`
+
+The question was whether these two changes reach 10 checkpoints a second on real machines, and what remains of the latency. The setup is the same, on other machines. All 20 Valkey shards matched the input.
+
+| Phase | Checkpoints/s | Checkpoint p50; longest, ms | Valkey's freshness p50; p99, ms | Leader idle; stolen |
+|---|---|---|---|---|
+| Aligned | 9.9 | 184; 893 | 383; 1,397 | 16%; 7% |
+| A wait of 30 ms | 10.0 | 166; 1,090 | 181; 630 | 23%; 4% |
+| The same, 4 workers pause and 2 disks are slow | 10.0 | 176; 972 | 183; 492 | 28%; 1% |
+| 65 to 110 s after a kill of the leader | 8.9 | 602; 2,585 | 864; 2,217 | 0%; 23% |
+
+- **The relays did not return after the change of leader.** The followers were 73 to 80% idle, and 1,360 data segments a second went straight to the saturated leader. Its status answers were up to 34 s apart. That successor had the optimizing compiler, and the failover's longest checkpoint was 4.7 s.
+- **A segment is durable 2 ms after its barrier, and its report reaches the leader after 31 to 69 ms.** The rest is the relay's batch and the queues of two busy cores. Sink tasks' requests waited for another 11 to 81 ms.
+- **The tail is the shards' own.** With the pauses, the rows that are not exempt had a p99.9 of 719 ms in the worst 10 s. Single commits took up to 3.4 s. A shard rewrites its append-only file about once a minute, for 4 s on its only core; that is the suspected cause.
+- **Workers took 10,100 to 11,000 ns a row,** since they now end ten segments a second. The reader's loop is the largest part.
+
+The leader's idle time includes the cost of the recorder's status requests, about 600 kB/s.
