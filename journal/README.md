@@ -4,12 +4,14 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 
 ## decisions
 
+- [The JVM's ahead-of-time cache](decisions/ahead-of-time-cache.md)
 - [Files with more than one reading](decisions/ambiguous-files.md)
 - [Barrier fan-out at 1,000 workers](decisions/barrier-fan-out.md)
 - [Blob disk path](decisions/blob-disk-path.md)
 - [Block encoding](decisions/block-encoding.md)
 - [Protecting checkpoints during a catch-up](decisions/catch-up-protection.md)
 - [Readers fetch only the sections with their columns](decisions/column-sections.md)
+- [Parsing one field of many records at a time](decisions/columnar-parsers.md)
 - [Combined runs](decisions/combined-runs.md)
 - [Combining by key](decisions/combining.md)
 - [Start-up time of client commands](decisions/command-start-up.md)
@@ -19,6 +21,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Consensus under the coordinator](decisions/coordinator-consensus.md)
 - [Coordinator protocol and metadata](decisions/coordinator-protocol.md)
 - [Encoding `COPY` by column](decisions/copy-encoding.md)
+- [A worker's cost at a 100 ms interval](decisions/cost-of-short-epochs.md)
 - [A dead letter's content is durable before its record is passed](decisions/dead-letter-backups.md)
 - [A foreign key makes dead letters only if the user lists it](decisions/declared-foreign-keys.md)
 - [Degraded coordinators](decisions/degraded-coordinators.md)
@@ -26,6 +29,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Disk budget](decisions/disk-budget.md)
 - [A dry run prepares the sink's tables and rolls back](decisions/dry-run-of-sinks.md)
 - [Blocks are encrypted by section, with keys derived from a random salt](decisions/encryption-at-rest.md)
+- [Expressions, statistics and ordered values in a sink's query](decisions/expressions-and-statistics.md)
 - [External checkpoints and the Flink sink](decisions/external-checkpoints.md)
 - [Fault testing on real processes](decisions/fault-testing.md)
 - [A replicated feature level replaces the stop for each upgrade](decisions/feature-level.md)
@@ -34,6 +38,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Changelogs and unsafe jobs in the Flink sink](decisions/flink-changelogs.md)
 - [The Flink SQL connector and the Flink source](decisions/flink-sql-and-source.md)
 - [The SQL sink asks Flink for retractions](decisions/flink-sql-retractions.md)
+- [Followers relay the periodic requests](decisions/follower-relays.md)
 - [Merging partial aggregates in SQL sinks](decisions/grouped-queries-in-sql-sinks.md)
 - [Iceberg on S3](decisions/iceberg-on-s3.md)
 - [Many active Iceberg partitions](decisions/iceberg-partition-spill.md)
@@ -52,6 +57,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The Kafka source](decisions/kafka-source.md)
 - [Checking key order in the sink's transaction](decisions/key-order-check-in-sinks.md)
 - [Keys beyond memory](decisions/keys-beyond-memory.md)
+- [The Helm chart](decisions/kubernetes.md)
 - [Lanes: ownership, boundaries and balancing](decisions/lane-balancing.md)
 - [A late writer: roll back all, or hand over its splits](decisions/late-writer.md)
 - [A leader that gets slower, and never worse](decisions/leader-overload.md)
@@ -69,6 +75,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Fast paths for JSON and Avro](decisions/parser-fast-paths.md)
 - [The pipeline benchmark, its peers and the full-size scripts](decisions/pipeline-benchmark.md)
 - [A catch-up after a restart](decisions/pipelined-catch-up.md)
+- [Several open barriers](decisions/planned-barriers.md)
 - [Planned restarts, a larger group and stalled links](decisions/planned-restarts.md)
 - [Keyed PostgreSQL writes from sorted arrays](decisions/postgres-arrays.md)
 - [Updating PostgreSQL rows by ctid](decisions/postgres-row-ids.md)
@@ -78,6 +85,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [The fixes of 0.4.0 get a release and a feature level of their own](decisions/release-0.5.0.md)
 - [Repair is limited by bytes, not by the number of blobs](decisions/repair-by-bytes.md)
 - [Starting a sink at a time or an epoch](decisions/replay-from-an-epoch.md)
+- [A catch-up with a restart of all workers](decisions/restart-of-all-workers.md)
 - [A restore checks whether a prepared successor was stored](decisions/restore-of-a-predecessor.md)
 - [Retention and rewind](decisions/retention-and-rewind.md)
 - [Review of the tests that changed after release 0.3.0](decisions/review-of-changed-tests.md)
@@ -139,9 +147,11 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Why a one-core leader collapses after a failover](measurements/leader-collapse.md)
 - [LogReader against Fluss's scanner](measurements/log-reader-and-fluss.md)
 - [Failover of a one-core coordinator with many jobs](measurements/one-core-failover.md)
+- [The whole pipeline's cost on a quiet machine](measurements/pipeline-cost.md)
 - [Repeated tests, planted faults and earlier scripts](measurements/repeated-checks-of-0.5.0.md)
 - [The default retention's checkpoint tail comes from the disk](measurements/retention-and-the-disk.md)
 - [Rows per core-second](measurements/rows-per-core.md)
+- [A 100 ms interval on 120 workers: the leader's messages, and `max_barrier_wait`](measurements/short-interval-at-scale.md)
 - [What a 50 ms interval costs](measurements/short-intervals.md)
 - [Time bounds after the fixes of 0.5.0](measurements/time-bounds-of-0.5.0.md)
 - [Where the time goes at full size (`e85b3ebb`, release 0.5.0)](measurements/time-table-0.5.0.md)
