@@ -24,7 +24,7 @@ more than the rest, so fewer exchanges could not be enough.
 ## Design
 
 - **A batch is an exchange** whose calls are other nodes' requests, so `ExchangeServer` serves both. Batches are at least 8 ms apart, and a blob node's heartbeat waits up to 30 ms for one.
-- **The leader names each node's relay** in its replies, from 500 expected exchanges a second on. The share of a follower that is down or degraded goes directly.
+- **The leader names each node's relay** in its replies, from 500 expected exchanges a second for each of its cores. [Earlier relays](barrier-fan-out.md#relays) added about 10 ms for a leader with eight cores, which was not short of time. The share of a follower that is down or degraded goes directly.
 - **A node uses a relay after a probe has come back through it,** and leaves it at any failure, or when a request is unconfirmed for 400 ms plus the leader's reported delay. It then repeats its calls directly.
 - **A silent relay excuses its workers** for that time, so a frozen follower causes no verdict. The planted fault `wait-for-silent-relay` keeps the relay.
 

@@ -54,6 +54,7 @@ public final class Coordinator
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final Map<Long, CompletableFuture<Reply>> heldProbes = new LinkedHashMap<>();
   private volatile NodeCounts registeredNodeCounts = NodeCounts.getDefaultInstance();
+  private int processorCount = 1;
   private long lastProbeNumber;
   private @Nullable Leader leader;
   private @Nullable RequestScheduler scheduler;
@@ -87,6 +88,11 @@ public final class Coordinator
   /** Returns this node's copy of the metadata. */
   public ClusterState getState() {
     return stateMachine.getState();
+  }
+
+  /** A leader with more processors needs relays only at more requests. */
+  void setProcessorCount(int count) {
+    processorCount = count;
   }
 
   boolean isLeading() {
@@ -130,7 +136,7 @@ public final class Coordinator
     stopLeading();
     Term term = new Term(loop, random, log, options, stateMachine, eventLogger);
     log.describeMove().ifPresent(term::recordEvent);
-    leader = new Leader(self, term);
+    leader = new Leader(self, term, processorCount);
     term.setTakeoverCheck(new TakeoverGate(term)::isClosed);
     scheduler = new RequestScheduler(term);
     answerGuard = new AnswerGuard(term);

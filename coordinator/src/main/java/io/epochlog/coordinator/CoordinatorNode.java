@@ -90,6 +90,7 @@ public final class CoordinatorNode implements AutoCloseable {
       Coordinator coordinator =
           new Coordinator(
               config.nodeId(), endpoint.getLoop(), runtime.createRandom(), log, options);
+      coordinator.setProcessorCount(runtime.getProcessorCount());
       endpoint.listen(
           config.listenAddress(),
           new RelayForwarder(

@@ -78,7 +78,7 @@ public final class Leader {
   private final RelayChooser relays;
 
   /** Creates a leader that does nothing until {@link #start}. */
-  public Leader(NodeId self, Term term) {
+  public Leader(NodeId self, Term term, int processorCount) {
     this.self = self;
     this.term = term;
     cluster = new ClusterController(term);
@@ -86,7 +86,7 @@ public final class Leader {
         new NodeStatusReporter(
             term, cluster.getWorkers(), cluster.getBlobs().getNodes(), cluster.getFeatureLevels());
     runs = new RunCatalog(term, cluster.getBlobs().getNodes());
-    relays = new RelayChooser(self, term, cluster.getWorkers());
+    relays = new RelayChooser(self, term, cluster.getWorkers(), processorCount);
     adminCommands = new CommandQueue(term);
     variableNames = new VariableNameGuard(term, cluster.getWorkers());
   }

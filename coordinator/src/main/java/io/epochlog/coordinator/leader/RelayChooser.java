@@ -38,6 +38,7 @@ final class RelayChooser {
   private final NodeId self;
   private final Term term;
   private final WorkerRegistry workers;
+  private final int processorCount;
 
   /** One for each follower, which is empty if that should not relay. */
   private List<String> relayIds = List.of();
@@ -46,7 +47,8 @@ final class RelayChooser {
   private long tickNanos;
   private long peakTickDelayNanos;
 
-  RelayChooser(NodeId self, Term term, WorkerRegistry workers) {
+  RelayChooser(NodeId self, Term term, WorkerRegistry workers, int processorCount) {
+    this.processorCount = processorCount;
     this.self = self;
     this.term = term;
     this.workers = workers;
@@ -109,8 +111,9 @@ final class RelayChooser {
             .pollTimeouts()
             .needsRelays(
                 Math.clamp(
-                    reportsPerSecond,
-                    HEARTBEATS_PER_SECOND * workerCount,
-                    MAX_EXCHANGES_PER_SECOND * workerCount));
+                        reportsPerSecond,
+                        HEARTBEATS_PER_SECOND * workerCount,
+                        MAX_EXCHANGES_PER_SECOND * workerCount)
+                    / processorCount);
   }
 }

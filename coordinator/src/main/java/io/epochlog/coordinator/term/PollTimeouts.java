@@ -77,7 +77,10 @@ public record PollTimeouts(Duration periodPerCaller) {
     return getHeartbeatTimeout(callerCount).equals(MAX_HEARTBEAT_TIMEOUT);
   }
 
-  /** Returns whether followers should relay exchanges. By default, that starts at 500 a second. */
+  /**
+   * Returns whether followers should relay. By default, that starts at 500 exchanges a second for
+   * each of the leader's processors.
+   */
   public boolean needsRelays(double exchangesPerSecond) {
     return exchangesPerSecond * (double) periodPerCaller.toMillis() >= 5_000;
   }
