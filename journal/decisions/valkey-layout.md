@@ -1,6 +1,6 @@
 # Valkey's layout, with room for windows, expiry, averages and `shard_by: group_key`
 
-The [new commit](valkey-commit.md) had to fit features that are not built yet, so that they need no second migration. Only the rows marked *built* exist. The others are decisions without measurements.
+The [new commit](valkey-commit.md) had to fit features that are not built yet, so that they need no second migration. Only the rows marked *built* exist. The others are decisions without measurements. [Windows](windows.md) got another layout, which all stores share: their buckets are in two fields, and one horizon serves all resolutions.
 
 | Data | Where | State |
 |---|---|---|
