@@ -60,13 +60,13 @@ public final class RunClient {
   }
 
   /** Takes one reference to {@code bytes}. */
-  public CompletableFuture<Void> appendBytes(Replica node, long runId, long offset, ByteBuf bytes) {
+  CompletableFuture<Void> appendBytes(Replica node, long runId, long offset, ByteBuf bytes) {
     return sendRequest(node, RunRequest.newBuilder().setRunId(runId).setAppendOffset(offset), bytes)
         .thenAccept(reply -> reply.payload().release());
   }
 
   /** Reads bytes from any replica without verifying them, or fails with a lost run. */
-  public CompletableFuture<byte[]> readBytes(RunLocation run, RunRange range) {
+  CompletableFuture<byte[]> readBytes(RunLocation run, RunRange range) {
     Read read = new Read(run, range);
     read.sendNext("it has no replica");
     return read.result;

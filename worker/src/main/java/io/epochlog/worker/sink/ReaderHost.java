@@ -20,7 +20,6 @@ import io.epochlog.rpc.SinkTaskMessages;
 import io.epochlog.rpc.proto.ReaderAssignment;
 import io.epochlog.rpc.proto.SinkTaskId;
 import io.epochlog.rpc.proto.WorkerIdentity;
-import io.epochlog.worker.shuffle.RunTransport;
 import io.epochlog.worker.shuffle.ShuffleTransport;
 import io.epochlog.worker.sink.backlog.CombinerPool;
 import java.util.ArrayList;
@@ -87,9 +86,7 @@ public final class ReaderHost {
             SHARED_FRAME_BYTES);
     threads = new ConnectorThreads(loop);
     combiners = new CombinerPool(context, runtime);
-    ShuffleTransport direct = transportFactory.apply(endpoint);
-    transport =
-        Boolean.getBoolean("epochlog.shuffle.runs") ? new RunTransport(direct, context) : direct;
+    transport = transportFactory.apply(endpoint);
   }
 
   /**
