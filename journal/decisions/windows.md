@@ -39,7 +39,7 @@ One round with 68 buckets was void, because a server process ended in it. Two la
 | 10,000 cards with two rows a day, from day 40 to 70 | 2 | 2.13 to 2.33 | 2.09 to 2.63 | 2.12 to 2.47 |
 | | 6 | 1.41 to 1.46 | 1.29 to 1.37 | |
 
-The last column is from cores that other programs shared. In the third workload, the size grew by under 1% in 20 days.
+The last column is from cores that other programs shared. In the third workload, the size grew by about 1% at most in 20 days.
 
 With all buckets in use, a card takes 2.0 KB in Valkey and 4.4 KB in PostgreSQL with two aggregates, and 7 and 10 KB with six. The worker's connection takes 2,100 to 5,300 ns a change against 1,000 to 2,700, and up to 11,500 with six aggregates. Reading such a card costs Valkey 250 µs, or 980 with six aggregates, against 70 for a card with a few buckets. PostgreSQL took 80 µs for a rare card, and 980 for a busy merchant.
 
