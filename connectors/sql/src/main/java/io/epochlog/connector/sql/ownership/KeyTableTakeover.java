@@ -444,6 +444,10 @@ final class KeyTableTakeover {
       }
       problem += ". The chosen table %s is missing, or is no key table".formatted(chosen);
     }
+    if (!OwnershipChecks.isRecording(claim)) {
+      problem +=
+          ". Without a cluster, a key table can be chosen by renaming it to " + getChosenName();
+    }
     throw OwnershipChecks.createStop(
         claim,
         problem,
