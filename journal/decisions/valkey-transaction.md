@@ -30,7 +30,7 @@ Valkey 9.1, a count and a sum, verified totals. "Locks" is `27947ea3`.
 | Redis 8.8 | 8,978 | 0.70 | 0.95 |
 | Vnodes of 15,000 keys | 4,882; 7,018 | 1.02 | 1.30; 1.11 |
 
-Large vnodes are the worst gap, and only partly closed: each key is read by the worker and again by a script.
+Large vnodes are the worst gap, and only partly closed: each key is read by the worker and again by a script. Both runs precede the smaller staged parts of `52545344`. An interval of 50 ms was not timed.
 
 The worker pays for it: 2,400 to 2,800 ns a row in commits, against 1,340. A quarter of that is socket calls, because the server replies after every 16 KiB.
 
@@ -61,6 +61,7 @@ On a worker with one core, a current sink's rows queued for the combiner's one t
 - "`MULTI` alone brings 0.58." That run had no `WATCH` and no lookups. With them, the first version gained 1%.
 - "The list is a detail." In Lua it was a quarter of the server's time, with a fifth of the keys new.
 - Packing a script's assignments with one shared list of fields halves their strings, but the loop that interleaves them costs as much: 2% less for large vnodes, and 15% more for upserts. It was not committed.
+- Deltas (`HINCRBY`) were not built or timed again. They take one command for each column, serve only integer sums, and show a deleted hash only in a reply that follows the wrong value.
 - Staging a large commit's *changes*, and applying them as ordinary commits, would need no lock on the prefix and no second read. But only a sink with the same query could finish it, and a replaced or dropped sink has none.
 
 ## Planted faults

@@ -189,6 +189,9 @@ class ConcurrentCommitTest extends ValkeyFixture {
     assertFailure(REJECTED, "WRONGTYPE", () -> commitRow(driver, 0, "b", 1));
 
     assertThat(client.keys("card:*")).containsExactly("card:a");
+    client.del("card:a");
+    commitRow(openInterruptedDriver(FeatureLevel.V0_6, 0).addRow(0, "a", 1, 1), 0, "b", 1);
+    assertThat(List.of("a", "b")).map(key -> client.hget("card:" + key, "v0")).containsOnly("1");
   }
 
   /** Every connection changes the same hot keys, some commits are large, and some are aborted. */

@@ -7,6 +7,7 @@ import static io.epochlog.rpc.proto.QueryColumn.Aggregate.SUM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -16,6 +17,7 @@ import io.epochlog.client.connector.SinkClaim;
 import io.epochlog.client.connector.SinkException;
 import io.epochlog.core.id.VnodeRange;
 import io.epochlog.core.schema.Schema;
+import io.epochlog.testing.ExpectedFailure;
 import io.epochlog.testing.SinkDriver;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -76,6 +78,28 @@ class TransactionTest extends ValkeyFixture {
 
     assertFailure(REJECTED, "during a transaction", next::commitRows);
     assertThat(readHashes()).isEqualTo(expected);
+  }
+
+  @Test
+  void stopsIfTheAclHasAlsoExcludedItsMetadata() throws Exception {
+    assumeTrue(product.equals("valkey"), "a commit to Redis is no transaction");
+    SinkDriver driver = prepareCommit();
+    Jedis client = openClient();
+    closesAfterInterruption = true;
+    interruption.set(() -> client.aclSetUser("default", "-@scripting", "resetkeys", "~card:*"));
+    assertFailure(RETRYABLE, "", driver::commitRows);
+    client.aclSetUser("default", "+@all", "allkeys");
+
+    Throwable stop =
+        catchThrowable(addRows(openDriver(createGroupedOptions(SUM, SUM), SCHEMA))::commitRows);
+
+    String sum = client.hget("card:new", "v0");
+    ExpectedFailure.assertFailsWith(
+        "the sum of one row of 4 is 8;",
+        () ->
+            assertThat(sum)
+                .withFailMessage("the sum of one row of 4 is %s; expected 4 (stop: %s)", sum, stop)
+                .isEqualTo("4"));
   }
 
   @Test
