@@ -121,7 +121,10 @@ class QueryModelIT {
         new ModelSink(
             "view_" + sinks.size(),
             isSqlite,
-            option + ", combine: " + (random.nextInt(4) > 0),
+            option
+                + (isSqlite ? "" : ", shard_by: vnode")
+                + ", combine: "
+                + (random.nextInt(4) > 0),
             query));
   }
 

@@ -115,6 +115,7 @@ class ValkeyModelIT {
     for (List<Integer> indexes : List.of(List.of(0), List.of(0, 1))) {
       addSink(indexes, GROUP_KEY_OPTION, () -> hashedQueries.createGroupedQuery(false, retracts));
     }
+    addSink(List.of(0, 1), GROUP_KEY_OPTION, () -> features.createQuery(false, retracts));
     cluster.runCommand("job", "submit", writeJob(false));
     List<Event> events = new ArrayList<>(List.of(Event.values()));
     Collections.shuffle(events.subList(0, events.size() - 1), random);
