@@ -250,6 +250,15 @@ class QueryPlannerTest {
         .hasToString("6b33b060b91fa28c9a72cb24c6e6c2afdd44d5fa23b93ad5dad721a678fcaf17");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CASE %s-amount%s WHEN 1 THEN 2 END", "%samount = 1%s IS TRUE"})
+  void expectedFailureRefusesAnOperandWithoutParentheses(String expression) {
+    String sql = "SELECT " + expression + " AS v FROM log";
+
+    assertThat(planQuery(sql.formatted("(", ")")).getColumnsList()).hasSize(1);
+    assertThatThrownBy(() -> planQuery(sql.formatted("", ""))).hasMessageContaining("syntax error");
+  }
+
   @Test
   void keepsTheStoredRulesOfATimeZoneAtAnUpdate() {
     QueryPlan planned = planQuery("SELECT paidAt AT TIME ZONE 'Europe/Berlin' AS t FROM log");

@@ -81,6 +81,7 @@ class QueryFuzzIT {
       for (int index = 0; index < QUERY_COUNT / 4; index++) {
         RandomQueries.Query query = features.createQuery(random.nextBoolean(), false);
         Collections.shuffle(rows, random);
+        // A sum of NaN is not combined, so only a sink can compute such a statistic.
         if (!query.sql().contains("(ratio)")) {
           assertThat(oracle.assertRows(query, evaluateQuery(query.sql(), rows))).isPositive();
         }
