@@ -120,6 +120,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A new leader adopts the writers](decisions/writer-adoption.md)
 - [One control path for internal and external writers](decisions/writer-control-path.md)
 - [Writer groups](decisions/writer-groups.md)
+- [Plans follow the load, and change little](decisions/plans-follow-load.md)
 - [Each external checkpoint states its key mapping](decisions/writer-key-mappings.md)
 - [Writing without a zone](decisions/zones.md)
 

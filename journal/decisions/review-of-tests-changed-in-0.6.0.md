@@ -10,7 +10,7 @@ A model reviewer read every hunk that removes a line from an existing test, chec
 | `CombiningTest` | The test of too many keys lost its bound on writes, and the test of early commits was deleted with the passes. | **LESS STRICT** without runs; `CombinedRunsTest` halves the bound with them | At feature level 0.5, or while no run can be stored, a sink task writes each key any number of times. | Bounded at 0.9 writes a row and 1.1 reads of the log. Still less strict: it makes 13,900 writes for 800 keys, where passes made under 2,400. |
 | `KafkaKeyOrderModelIT.tableEqualsTheModelAfterProducersWithBothCounts` (added and changed within this range) | After a failure, `3ecafaf0` made the refusal of an unsharded job's update optional, for both producers. | **LESS STRICT** than its first version | A missing or needless refusal. No wrong row passes: only the named keys are reloaded, and the table must equal the model. But no unsharded seed must reach the refusal. | Require the refusal exactly if the saved offsets include a late record. |
 | `ChainedEngine` | Passes a store id | **LESS STRICT**, narrowly | A fault of an application without a store id at a random crash. `OwnershipIT` has only scripted ones. | Crash some seeds without one, after the first checkpoint. |
-| `BlobWatcher` | A deleted block without a known committed copy is excused if a later generation has started at or before its first row. | As strict without `max_barrier_wait`. A listed copy is never excused, and a replay of saved rows fails the check of the sink. | With `max_barrier_wait`, a block's segment number can be below its epoch, so a deletion between the two passes. No CI test gives the fault test that option. | Open: take the epoch from the listing, and run one seed with the option in CI. One run by hand has passed. |
+| `BlobWatcher` | A deleted block without a known committed copy is excused if a later generation has started at or before its first row. | As strict without `max_barrier_wait`. A listed copy is never excused, and a replay of saved rows fails the check of the sink. | With `max_barrier_wait`, a block's segment number can be below its epoch, so a deletion between the two passes. No CI test gives the fault test that option. | Done: a deletion also names the last row of each split, whose epoch the sink's table shows, and `LateWritersIT` runs in CI. With a wait, a resent block counts as undecided until a listing has shown that segment of its writer. |
 | Invariant `PhasesNeedPlannedActors` | Compares each actor's generation, follows `ReplaceGroups`, and has another rule for an epoch with late groups. | Stricter for a whole epoch | The new rule does not compare a report's log or kind, nor whether the wait had ended. | Done for the log and the kind. The end of the wait is not checked. |
 | `CheckpointOwnershipTest`, `CancellationIT`, `BatchDecoderTest` | Expected failures became assertions of a refusal, or moved to `MarkerCheckTest` in a narrower form. | As strict, for a changed requirement | None. The first still shows a restore that fails; `PredecessorRestoreIT` requires the earlier refusal. | |
 | `OldestRollingUpgradeIT`, the scenarios from level 0.4, and the tests of running at levels 0.3 and 0.4 | Deleted, or moved to level 0.5 | As strict, for a changed requirement | None: `FeatureLevelTest` requires that no job runs there, and the stored data of every release is still opened. `RollingUpgradeIT` gains TLS. | |

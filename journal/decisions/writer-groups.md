@@ -44,9 +44,9 @@ The second and third were rejected on paper.
 
 A lost range is divided among the least loaded workers, in parts of about a sixth of a worker's load. Each part needs its own blobs and fetches, so smaller ones cost more than they balance. A returning worker takes the newest groups first, which restores the former plan. A joining worker splits running groups only until it has 75% of the mean load.
 
-A worker that is saturated for 3 s, with more load than the peers that keep up, gives splits away. Its saved bytes understate its input, so they count 1.5 times.
+A worker that is behind [gives splits away](plans-follow-load.md). The measurements below precede that design.
 
-With fewer than three actors for each worker, moves are too coarse, and a new plan wins if it is 1.25 times better. Groups are merged only by a new plan, which restarts all of them at a checkpoint.
+With fewer than three actors for each worker, moves are too coarse, and a new plan wins if it is 1.25 times better.
 
 ## Measured
 
@@ -74,4 +74,4 @@ Not measured: repeated freezes of every worker, and any real run with `max_barri
 
 ## Health code
 
-Deleted: the exemption of repeated failures from the limit of one third and from a shortage, the distinction between catching up and falling behind that served it, and the health model's request for a new plan. The slowness scores, weights and probes stay. With the default wait, a slow worker still delays every checkpoint, and no run on noisy machines has shown that they can go.
+Deleted: the exemption of repeated failures from the limit of one third and from a shortage, the distinction between catching up and falling behind that served it, and the health model's request for a new plan. [Later deletions](plans-follow-load.md#health-code) removed the weights.
