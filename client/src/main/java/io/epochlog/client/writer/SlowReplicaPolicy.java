@@ -93,10 +93,12 @@ final class SlowReplicaPolicy {
   private static final long UNEXPLAINED_NANOS = Duration.ofSeconds(60).toNanos();
 
   /**
-   * The two durations above are for segments this far apart. More frequent ones meet more stalls of
-   * healthy nodes, so the durations shrink in proportion, down to a tenth.
+   * Segments at a shorter interval meet so many stalls of healthy nodes that the two durations
+   * above are divided by {@link #SHORT_INTERVAL_DIVISOR}.
    */
-  private static final long REFERENCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long SHORT_INTERVAL_NANOS = Duration.ofMillis(150).toNanos();
+
+  private static final int SHORT_INTERVAL_DIVISOR = 10;
 
   /** A replica that is not silent may then lag for two retransmission timeouts in a row. */
   private static final int COMMON_CAUSE_LAG_FACTOR = 3;
@@ -109,7 +111,7 @@ final class SlowReplicaPolicy {
   private final Map<String, Suspicion> suspicionsByNodeId = new TreeMap<>();
   private final Map<String, LagScore> lagScoresByNodeId = new HashMap<>();
   private long meanLatencyNanos;
-  private long meanSegmentIntervalNanos = REFERENCE_INTERVAL_NANOS;
+  private long meanSegmentIntervalNanos = 2 * SHORT_INTERVAL_NANOS;
   private long suspicionVersion;
 
   /** When this process last resumed from a pause. The lag of an earlier append says nothing. */
@@ -129,7 +131,7 @@ final class SlowReplicaPolicy {
   /** Records the time between two consecutive segments of one writer. */
   void recordSegmentInterval(long intervalNanos) {
     meanSegmentIntervalNanos +=
-        (Math.min(intervalNanos, REFERENCE_INTERVAL_NANOS) - meanSegmentIntervalNanos) / 8;
+        (Math.min(intervalNanos, 2 * SHORT_INTERVAL_NANOS) - meanSegmentIntervalNanos) / 8;
   }
 
   /** Detects a pause of this process from a timer that has not run by {@code nowNanos}. */
@@ -289,9 +291,9 @@ final class SlowReplicaPolicy {
   }
 
   private long scaleToSegmentInterval(long durationNanos) {
-    return (long)
-        ((double) durationNanos
-            * Math.max(0.1, (double) meanSegmentIntervalNanos / REFERENCE_INTERVAL_NANOS));
+    return meanSegmentIntervalNanos < SHORT_INTERVAL_NANOS
+        ? durationNanos / SHORT_INTERVAL_DIVISOR
+        : durationNanos;
   }
 
   /** Returns a number that changes when a node becomes suspected, or a suspected one fails. */
