@@ -18,6 +18,12 @@
 
 Valkey 9.1, a count and a sum, verified totals. "Locks" is `27947ea3`.
 
+**Protocols alone,** with one client, a million existing keys and 550 for each commit, alternately at a load of about 35. The median and range of 11 rounds, in ns a key:
+
+| `MULTI` with `HSET` | And `HMGET` | And `WATCH` | `MULTI` with two `HINCRBY` | A script with two `HINCRBY` |
+|---|---|---|---|---|
+| 3,360 (2,880 to 4,260) | 4,810 (2,890 to 5,670) | 5,870 (4,780 to 6,910) | 5,290 (4,130 to 6,170) | 6,980 (5,860 to 8,070) |
+
 **The sink alone,** in the shape of [the earlier figures](valkey-commit.md#the-sink-with-each-candidate). The variants of one row ran at the same time, each server on a core of its own. These are single runs at a machine load of 20 to 150, as the server's time over that of 0.5.0.
 
 | Load | 0.5.0, ns a row | Locks | This commit |
@@ -29,8 +35,9 @@ Valkey 9.1, a count and a sum, verified totals. "Locks" is `27947ea3`.
 | Upserts | 6,889; 6,483 | 0.69 | 0.77; 0.71 |
 | Redis 8.8 | 8,978 | 0.70 | 0.95 |
 | Vnodes of 15,000 keys | 4,882; 7,018 | 1.02 | 1.30; 1.11 |
+| The same, with half as large parts and a cheaper check of permissions | 7,478; 5,409 | | 1.27; 1.09 |
 
-Large vnodes are the worst gap, and only partly closed: each key is read by the worker and again by a script. Both runs precede the smaller staged parts of `52545344`. An interval of 50 ms was not timed.
+Large vnodes are the worst gap, and it is not closed: each key is read by the worker and again by a script. They take 1.2 to 1.4 times as long as in 0.5.0, but their longest command is 16 to 25 ms against 220 to 290. An interval of 50 ms was not timed.
 
 The worker pays for it: 2,400 to 2,800 ns a row in commits, against 1,340. A quarter of that is socket calls, because the server replies after every 16 KiB.
 
@@ -61,7 +68,7 @@ On a worker with one core, a current sink's rows queued for the combiner's one t
 - "`MULTI` alone brings 0.58." That run had no `WATCH` and no lookups. With them, the first version gained 1%.
 - "The list is a detail." In Lua it was a quarter of the server's time, with a fifth of the keys new.
 - Packing a script's assignments with one shared list of fields halves their strings, but the loop that interleaves them costs as much: 2% less for large vnodes, and 15% more for upserts. It was not committed.
-- Deltas (`HINCRBY`) were not built or timed again. They take one command for each column, serve only integer sums, and show a deleted hash only in a reply that follows the wrong value.
+- Deltas (`HINCRBY`) save a tenth at two columns, and were not built. They take one command for each column, serve only integer sums, and show a deleted hash only in a reply that follows the wrong value.
 - Staging a large commit's *changes*, and applying them as ordinary commits, would need no lock on the prefix and no second read. But only a sink with the same query could finish it, and a replaced or dropped sink has none.
 
 ## Planted faults
