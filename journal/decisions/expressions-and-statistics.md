@@ -75,6 +75,7 @@ The masks alone cost 1 to 3 ns. The gain is from copying a string column without
 - 20,000 random queries without new syntax have the same stored bytes as in 0.5.0.
 - 15,000 random expressions on 60 rows differed from PostgreSQL 15 only in a text with the exponent -6012, and in the other documented limits, which the test allows. Another seed passed with 25,000.
 - A mean of `amount / 100.0` had fewer digits than PostgreSQL's, because its sum was a `decimal` without the quotient's trailing zeros. A statistic of a quotient now sums text.
+- PostgreSQL's encoder had room for 384 digits, so the square of 1e200 stopped the sink. No random query had such a value; a test of the floats' limits found it.
 - The first version of `failed_rows: skip` passed on an empty batch without an epoch, which ended the worker. Only the test on a cluster showed it.
 - JSqlParser gives `||` the precedence of `+`. Either grouping that differs from PostgreSQL's adds a string, so it is refused and never wrong. It also cannot parse `CASE -x WHEN` or `a = b IS TRUE` without parentheses.
 - `TRY_CAST('...' AS date)` was taken for a plain cast of a constant. It is now refused.

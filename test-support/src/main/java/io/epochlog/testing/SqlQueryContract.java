@@ -12,6 +12,7 @@ import io.epochlog.rpc.proto.QueryColumn.Aggregate;
 import io.epochlog.rpc.proto.QueryExpression;
 import io.epochlog.rpc.proto.QueryGrouping;
 import io.epochlog.rpc.proto.QueryPlan;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -199,6 +200,56 @@ public abstract class SqlQueryContract extends SqlGroupingContract {
 
     assertThat(queryColumn("SELECT CAST(mean * 10 AS integer) FROM events ORDER BY id"))
         .containsExactly("25", "70");
+  }
+
+  @Test
+  void computesStatisticsOfFloatsBeyondTheirRange() throws Exception {
+    QueryPlan.Builder plan = createPlan("id").setGrouping(QueryGrouping.getDefaultInstance());
+    plan.addColumnsBuilder()
+        .setAggregate(Aggregate.AVG)
+        .setFloatResult(true)
+        .addAllStateIndexes(List.of(3, 4));
+    plan.addColumnsBuilder()
+        .setAggregate(Aggregate.VAR_POP)
+        .setFloatResult(true)
+        .addAllStateIndexes(List.of(3, 4, 5));
+    for (Aggregate aggregate : List.of(Aggregate.COUNT, Aggregate.SUM, Aggregate.SUM)) {
+      plan.addColumnsBuilder().setAggregate(aggregate).setHidden(true);
+    }
+    Schema schema =
+        SinkContract.createSchema(
+            "id string", "mean float64", "spread float64", "n int64", "s float64", "q string");
+    FakeCatalog.FakeJob floatJob = new FakeCatalog().submitJob(schema, "split");
+    floatJob.addSink(getConnectionOptions().withOption("table", "events").withQuery(plan.build()));
+    String hugeSquare = new BigDecimal("1e400").toPlainString();
+
+    try (SinkDriver driver = floatJob.createDriver(0)) {
+      driver.claimVnodes();
+      driver
+          .addRow(0, "a", null, null, 1, 1.0, "1")
+          .addRow(0, "b", null, null, 1, Double.NaN, "NaN")
+          .addRow(0, "c", null, null, 1, 1e200, hugeSquare)
+          .addRow(0, "d", null, null, 1, 1e-200, new BigDecimal("1e-400").toPlainString())
+          .commitRows();
+      driver
+          .addRow(0, "a", null, null, 1, Double.NEGATIVE_INFINITY, "Infinity")
+          .addRow(0, "b", null, null, 1, 1.0, "1")
+          .addRow(0, "c", null, null, 1, -1e200, hugeSquare)
+          .addRow(0, "d", null, null, 1, 0.0, "0")
+          .commitRows();
+    }
+
+    assertThat(queryFloats("mean"))
+        .containsExactly(Double.NEGATIVE_INFINITY, Double.NaN, 0.0, 5e-201);
+    assertThat(queryFloats("spread"))
+        .containsExactly(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY, 0.0);
+  }
+
+  /** SQLite spells infinity as Inf. */
+  private List<Double> queryFloats(String columnName) throws SQLException {
+    return queryColumn("SELECT " + columnName + " FROM events ORDER BY id").stream()
+        .map(text -> Double.valueOf(text.replaceFirst("Inf$", "Infinity")))
+        .toList();
   }
 
   private ConnectorOptions createUpsertOptions() {

@@ -1,5 +1,6 @@
 package io.epochlog.connector.postgres.copy;
 
+import com.google.common.primitives.Shorts;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
@@ -25,8 +26,8 @@ public final class CopyBuffer {
   private static final short NUMERIC_NEGATIVE_INFINITY = (short) 0xF000;
   private static final int[] POWERS_OF_TEN = {1, 10, 100, 1_000, 10_000};
 
-  /** Enough for the largest float64, and for a sum that includes the smallest. */
-  private final short[] numericDigits = new short[96];
+  /** It grows for a larger number, such as the square of a float. */
+  private short[] numericDigits = new short[96];
 
   private final int initialCapacityBytes;
   private ByteBuffer bytes;
@@ -170,6 +171,7 @@ public final class CopyBuffer {
     int digitCount = 0;
     do {
       BigInteger[] division = rest.divideAndRemainder(BigInteger.valueOf(NUMERIC_BASE));
+      numericDigits = Shorts.ensureCapacity(numericDigits, digitCount + 1, digitCount);
       numericDigits[digitCount++] = division[1].shortValue();
       rest = division[0];
     } while (rest.signum() != 0);
