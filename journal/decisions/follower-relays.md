@@ -53,6 +53,12 @@ and each follower has 3,000 to 3,700 and uses 280 to 360. A frozen follower made
 
 Equal runs differed by a fifth, so neither was adopted. With both compilers, the cluster's failover took 4.7 s.
 
+At a 1 s interval this cluster has no relays. `401d360b` under a quota of 30%, with a warm-up of 15 s, took 1,437 and 1,570 ms after a kill, and 1,574 and 1,524 ms after a freeze, with no false verdict.
+**That misses 1.5 s,** and is slower than [`38600a44`](leader-overload.md#results). The steady leader used 170 to 201 ms/s, against 146 to 176. The builds were not run alternately, and the cause is not known.
+
+**1,000 light workers at 250 ms got no checkpoint within 90 s** on one-core coordinators. The first leader passed its leadership on, and the second kept replacing writers that had stopped polling.
+The 1,110 light nodes shared three cores, so the load itself may have been starved. That was not separated from the leader's share.
+
 ## What failed
 
 - **The relays did not return after a kill.** The saturated successor answered too late for the timeouts of 400 ms, so nodes called it directly and kept it saturated, and waited up to a minute before the next probe.
