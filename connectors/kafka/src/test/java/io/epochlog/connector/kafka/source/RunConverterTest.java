@@ -72,7 +72,9 @@ class RunConverterTest {
   void endsAtEachLimit() {
     RecordChunk chunk = createChunk("null");
 
-    assertThat(appendRun(chunk, 20, Integer.MAX_VALUE, Long.MAX_VALUE)).isLessThanOrEqualTo(20);
+    assertThat(appendRun(chunk, RECORD_COUNT - 1, Integer.MAX_VALUE, Long.MAX_VALUE)).isZero();
+    assertThat(appendRun(chunk, RECORD_COUNT, Integer.MAX_VALUE, Long.MAX_VALUE))
+        .isEqualTo(UNUSUAL_INDEX);
     assertThat(appendRun(chunk, Long.MAX_VALUE, 30, Long.MAX_VALUE)).isEqualTo(30);
     assertThat(appendRun(chunk, Long.MAX_VALUE, Integer.MAX_VALUE, 500)).isBetween(12, 39);
     assertThat(rows.getValueBytes()).isLessThanOrEqualTo(500);
