@@ -28,4 +28,4 @@ A selection vector for nulls cost a separate pass, and was replaced by a branch 
 
 One actor converted and encoded a partition, which held a worker with four cores to 1.4M JSON rows/s: 65% of that thread was conversion. `ParallelConverter` converts the next five chunks on virtual threads, once the queue has stayed non-empty for 16 chunks. The reader copies their rows, and checks them in order. Only change events depend on earlier records, and are left out.
 
-The results are outside the jobs' memory accounts, so a process has at most eight, of about 1 MiB each. A first version had two on four cores, of which the reader holds one, and gained under 10%.
+The results are outside the jobs' memory accounts, so a process has at most eight, of about 1 MiB each. A first version had two on four cores, of which the reader holds one, and gained under 10%: 1.44 and 1.58M rows/s against 1.36 and 1.45. **The present limits have not been timed.**

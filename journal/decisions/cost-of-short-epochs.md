@@ -46,6 +46,32 @@ The runs are a quarter of that job: one worker, 1,024 vnodes, 10 partitions, 50,
 | The optimizing compiler after 500 calls in place of 5,000, in workers | 455 against 520 ms/s at 60 s, but 430 against 427 at 200 s, with equal totals of 131 s. A start costs 40% more. It would only move work ahead of the benchmark's window. **Not chosen.** |
 | The same in blob nodes | Three nodes: 125 against 168 ms/s at 60 s, and 57 against 87 at 200 s. Each had then used 14.6 s against 13.8, so it pays after about five minutes. Chosen, and it flatters a short benchmark too. |
 
+## The whole job
+
+The first command, with 60 s measured, in three alternating runs on a quiet machine. These include the other changes up to `52545344`.
+
+| ns a row | 0.5.0 | `52545344` |
+|---|---|---|
+| Product | 17,683; 18,140; 18,701 | 14,316; 13,730; 14,892 |
+| Workers, core-seconds | 159 to 168 | 127 to 138 |
+| Blob nodes, core-seconds | 28 to 30 | 14 to 15 |
+
+That is 0.79 times the release. **The target of 0.33 is missed.**
+
+## Short jobs may have become costlier
+
+`benchmarks/run-formats --values 30000000` runs jobs of a million rows on a new cluster of ten nodes. On six cores of a shared machine, alternately, in thousands of rows per core-second over all nodes:
+
+| Kafka input | 0.5.0 | `5b4747da` | Ratio of medians |
+|---|---|---|---|
+| JSON, shuffled | 77; 103; 87 | 78; 84; 85 | 0.96 |
+| JSON, nested | 96; 119; 111 | 108; 112; 101 | 0.98 |
+| JSON | 167; 155; 171 | 128; 140; 168 | **0.84** |
+| Protobuf | 65; 86; 86 | 63; 65; 83 | **0.75** |
+| Avro | 178; 237; 178 | 191; 217; 194 | 1.09 |
+
+The ranges overlap, but all five warm-up jobs also had 9 to 29% fewer rows per core-second. A row costs 5 to 15 µs here, so these jobs measure mostly compilers and idle nodes. The cause has not been traced. The suspects are the blob nodes' early compilation, and the copies of the parallel conversion. Repeat it with larger jobs on a quiet machine, with and without each. Tiny rows, 1 KiB rows and `LogWriter` were not timed.
+
 ## What remains
 
 After 200 s, at `5bdc304d`: Valkey's sink tasks 35%, PostgreSQL's 16%, the reader loop 15%, parsing and encoding 8%, the writer loop 7%, the fetch 6%, the combiner 6%. No method has more than 2%.
