@@ -60,6 +60,13 @@ class HedgedReadTest {
   }
 
   @Test
+  void sendsNoTailReadToADegradedReplicaWhileAnotherAnswers() {
+    replicas.set(0, replicas.get(0).toBuilder().setDegraded(true).build());
+    nodes.get(0).freeze();
+    assertThat(measureReads(100, ReadPriority.TAIL)).isLessThan(Duration.ofMillis(5));
+  }
+
+  @Test
   void sendsEachReadOnceWhileAllReplicasAreFast() {
     measureReads(100, ReadPriority.TAIL);
     assertThat(requestCount).isEqualTo(100);
