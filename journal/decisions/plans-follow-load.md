@@ -31,7 +31,21 @@ These three are checked by unit tests and the simulator, and were not timed.
 
 ## Measured
 
-MEASURED
+**One run each,** with a Kafka source, and with each card's count and sum checked.
+
+| Load | Conditions | Before | After |
+|---|---|---|---|
+| 1.8M rows/s, with 25% in one of 400 partitions | Four one-core workers, six cores of a busy machine; before the weights were deleted | 22 s behind after 45 s, on another day | One move after 7 s, at most 6.6 s behind, and under 1 s from about 25 s on |
+| A backlog of 60M rows in 16 partitions, with 15% in one | The same, and one worker shares its core with a busy loop | Not run | Three moves. The median partition took 27.3 s and the last 30.6 s. |
+| Ten workers at 80% of their peak, one frozen for 2 s every 2 s | A quiet machine, `b4055fdf` against `26036dcb`, four scripts side by side | Keeps up, with a save delay of at most 2.7 s | Keeps up at 39% more rows; at most 2.8 s |
+| The same, with a wait of 100 ms | The same | Keeps up; at most 3.8 s | Keeps up at 76% more rows; at most 4.7 s, and 2.4 s at the end |
+| Six workers at 50% of their peak, each frozen for 2 s every 48 s | The same | Keeps up on 3 or 4 workers, with a save delay of 1 s | The same at 44% more rows |
+
+The higher peaks include cheaper parsing, and are no gain of this design.
+
+**Two runs of the hot partition were invalid,** and first looked like a regression: 2.3M rows/s on five workers ended 25 s behind (33.6 s before), and 3.4M on four ended 17.6 s behind, both without a move. Neither producer reached its rate. A saturated one sends one batch for each partition and request, which gives the hot partition 4.8% of the rows, while the lag is computed from its intended share. That predicts 17.8 s for the second run and 34 s for the earlier version. The 25 s fit a partly saturated producer, which was not verified. So the final code has no valid real run with a hot partition under steady input.
+
+New seeds at `e3991410`: 1,500 each of `ordinary` and `late-groups`, 170 each of `worker-fault` and `late-worker`, and 150 of `runs` passed. Two of 280 of `blob-node-fault` failed, [for a lossy writer](slow-replica.md#at-a-100-ms-interval).
 
 ## What failed
 

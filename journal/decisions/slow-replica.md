@@ -79,7 +79,7 @@ Two simulated seeds with every disk slow did exclude a node: its probes queued b
 The rules above were tuned to one checkpoint a second, and to a bound of 500 ms. A row that must reach its sink within 250 ms showed two gaps:
 
 - **A tail read waited 500 ms for a paused node,** because only a failed probe sent it elsewhere. `HedgePolicy` now sends a tail read of up to 1 MiB to the next replica after 10 ms, or after the usual latency plus four deviations. Later reads avoid that node for 5 s. Hedges are limited to a tenth of the reads.
-- **Ordinary stalls looked like a common cause.** Ten times as many appends meet ten times as many stalls, so three nodes within 20 s were the rule, and the writer then waited 300 ms for a silent node and 900 ms for a slow disk. The window and its expiry are now a tenth as long while a writer's segments are under 150 ms apart. They first shrank in proportion to any interval below 1 s, which the runs below used. A lossy writer then opened more than its 7 blobs a minute in 7 of 120 simulated seeds, and still in 2 when lags of three nodes extended the common cause.
+- **Ordinary stalls looked like a common cause.** Ten times as many appends meet ten times as many stalls, so three nodes within 20 s were the rule, and the writer then waited 300 ms for a silent node and 900 ms for a slow disk. The window and its expiry are now a tenth as long while a writer's segments are under 150 ms apart. They first shrank in proportion to any interval below 1 s, which the runs below used. A lossy writer then opened more than its 7 blobs a minute in 7 of 120 simulated seeds, and still in 2 when lags of three nodes extended the common cause. Now 1 of 400 does: seed 1632 of `blob-node-fault`, with 11 blobs, whose cause is not known.
 
 `epochlog bench` with the generator, 20,000 rows/s, 3 workers, 9 blob nodes, PostgreSQL and two Valkey shards at a 100 ms interval, for 50 s on six cores of a machine with a load average of 25 to 56. The wait was unlimited, so every row paid for every writer. **One run each, not interleaved.** The longest checkpoint shows the write side's share, and the rest of the freshness is the read side's.
 
