@@ -2,7 +2,6 @@ package io.epochlog.coordinator.leader;
 
 import io.epochlog.coordinator.state.ClusterState;
 import io.epochlog.coordinator.state.LogState;
-import io.epochlog.coordinator.state.job.JobCommands;
 import io.epochlog.coordinator.state.sink.SinkState;
 import io.epochlog.core.feature.FeatureLevel;
 import io.epochlog.rpc.GroupSharding;
@@ -57,7 +56,9 @@ record QueryCheck(ClusterState state) {
     Optional<LogState> log = state.findJob(addition.getJobName());
     if (addition.getInheritsProgress()
         && log.isPresent()
-        && hasOtherQuery(log.get(), addition.getOtherSinkName(), addition.getSink().getSpec())) {
+        && findSinkWithOtherQuery(
+                log.get(), addition.getOtherSinkName(), addition.getSink().getSpec())
+            .isPresent()) {
       throw new RpcException(
           ErrorCode.FAILED_PRECONDITION,
           "sink %s has another query than its replacement, which a rewind would apply to its rows; replace it with the command line of release %s"
@@ -86,21 +87,23 @@ record QueryCheck(ClusterState state) {
   }
 
   private static void checkUpdate(LogState log, SinkSpec next) {
-    if (hasOtherQuery(log, next.getName(), next)) {
+    Optional<SinkSpec> current = findSinkWithOtherQuery(log, next.getName(), next);
+    if (current.isPresent()) {
       throw new RpcException(
-          ErrorCode.FAILED_PRECONDITION,
-          QueryPlans.describeChange(JobCommands.getSink(log, next.getName()).getSpec(), next));
+          ErrorCode.FAILED_PRECONDITION, QueryPlans.describeChange(current.get(), next));
     }
   }
 
-  private static boolean hasOtherQuery(LogState log, String sinkName, SinkSpec next) {
+  private static Optional<SinkSpec> findSinkWithOtherQuery(
+      LogState log, String sinkName, SinkSpec next) {
     return log.getSinks().stream()
         .map(SinkState::getSpec)
-        .anyMatch(
+        .filter(
             current ->
                 current.getName().equals(sinkName)
                     && !QueryPlans.haveSameQuery(
-                        log.getSpec(), current.getConnector(), next.getConnector()));
+                        log.getSpec(), current.getConnector(), next.getConnector()))
+        .findFirst();
   }
 
   private void checkPlan(JobSpec job, SinkSpec sink) {
