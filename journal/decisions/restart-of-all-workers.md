@@ -71,3 +71,7 @@ The ratios are 1.12, 1.17 and 1.24, against an aim of 1.25. No change was aimed 
 
 - **A first commit within a second.** Progress is a sequence for each vnode, so the smallest transaction is a vnode: 69,000 keys with 300M cards and 160,000 with a billion, on three connections at once. Keeping each vnode's first rows apart would give an early commit and a later end, because their keys are written twice. A position within a vnode's hash order would need a new format of progress in every sink.
 - **Making current vnodes wait for those that are behind.** They wrote 4,300 of a slow shard's 50,000 keys a second, during the second half of its catch-up. Their rows must be written anyway, and waiting would combine about a third of them. That is 1.3 s of 98, for which those vnodes would be stale throughout.
+
+## The wait in a rolling restart
+
+The wait first also began when a worker left within 1.5 s of the previous one's return. With three workers, two such waits of 1.3 s made a checkpoint of `RollingRestartIT` take 3.6 s. It now needs two workers that were absent at the same time.

@@ -3,6 +3,7 @@ package io.epochlog.coordinator.term;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /**
  * The worker processes that have started in quick succession. After a restart of most workers, the
@@ -10,38 +11,55 @@ import java.util.Set;
  * journal/decisions/restart-of-all-workers.md.
  */
 final class RestartWave {
-  /** It is shorter than a warm-up, so each step of a rolling restart is a wave of its own. */
   private static final Duration MAX_ARRIVAL_GAP = Duration.ofMillis(1500);
 
   private static final Duration MAX_DURATION = Duration.ofSeconds(5);
 
-  private final Term term;
+  private final LongSupplier activeNanos;
   private final Set<String> nodeIds = new HashSet<>();
   private long startActiveNanos;
   private long lastArrivalActiveNanos;
+  private int lastAbsentCount;
 
-  RestartWave(Term term) {
-    this.term = term;
+  /** From just before the wave on. */
+  private int maxAbsentCount;
+
+  RestartWave(LongSupplier activeNanos) {
+    this.activeNanos = activeNanos;
   }
 
   void recordNewProcess(String nodeId) {
-    if (nodeIds.isEmpty() || term.hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP)) {
+    if (nodeIds.isEmpty() || hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP)) {
       nodeIds.clear();
-      startActiveNanos = term.getActiveNanos();
+      maxAbsentCount = lastAbsentCount;
+      startActiveNanos = activeNanos.getAsLong();
     }
     nodeIds.add(nodeId);
-    lastArrivalActiveNanos = term.getActiveNanos();
+    lastArrivalActiveNanos = activeNanos.getAsLong();
   }
 
-  /** Returns whether further processes are expected soon. */
+  void recordAbsentWorkers(int absentCount) {
+    lastAbsentCount = absentCount;
+    maxAbsentCount = Math.max(maxAbsentCount, absentCount);
+  }
+
+  /**
+   * Returns whether further processes are expected soon. A rolling restart has one absent worker at
+   * a time, and the others must take its work at once.
+   */
   boolean isOpen() {
     return !nodeIds.isEmpty()
-        && !term.hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP)
-        && !term.hasElapsed(startActiveNanos, MAX_DURATION);
+        && maxAbsentCount > 1
+        && !hasElapsed(lastArrivalActiveNanos, MAX_ARRIVAL_GAP)
+        && !hasElapsed(startActiveNanos, MAX_DURATION);
   }
 
   /** Returns whether the process of {@code nodeId} has started in the latest wave. */
   boolean containsNode(String nodeId) {
     return nodeIds.contains(nodeId);
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return activeNanos.getAsLong() - startNanos > duration.toNanos();
   }
 }

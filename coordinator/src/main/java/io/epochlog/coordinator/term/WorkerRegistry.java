@@ -82,7 +82,7 @@ public final class WorkerRegistry {
     this.term = term;
     this.commands = commands;
     health = term.getHealth();
-    restarts = new RestartWave(term);
+    restarts = new RestartWave(term::getActiveNanos);
     rebalances = new RebalanceLimiter(term::getActiveNanos, term.getOptions().phaseTimeout());
   }
 
@@ -183,9 +183,11 @@ public final class WorkerRegistry {
     if (!health.isLeaderCutOff()) {
       sessions.forEach(this::checkHeartbeat);
     }
+    int absentCount = (int) sessions.keySet().stream().filter(id -> !isResponding(id)).count();
+    restarts.recordAbsentWorkers(absentCount);
     areMostWorkersRestarting =
         restarts.isOpen()
-            && !sessions.keySet().stream().allMatch(this::isResponding)
+            && absentCount > 0
             && 2 * sessions.keySet().stream().filter(this::isEstablished).count() < sessions.size();
     List<String> draining = term.getState().getDrainingNodeIds();
     if (!sessionsChanged
