@@ -43,7 +43,6 @@ public class ProgressStore {
   private final String lockSql;
   private @Nullable RangeProgress progress;
   private long commitCount;
-  private long firstClaimedEpoch;
   private long[] claimedSequences = new long[0];
 
   /**
@@ -119,8 +118,6 @@ public class ProgressStore {
     ProgressRow row = exactRow.isPresent() ? exactRow.get() : rebuildRows(initial, columnCount);
     progress = row.progress();
     commitCount = row.commitCount();
-    firstClaimedEpoch =
-        progress.listProgress().stream().mapToLong(entry -> entry.epoch().value()).min().orElse(0);
     claimedSequences =
         progress.listProgress().stream().mapToLong(VnodeProgress::nextSequence).toArray();
     return progress.listProgress();
@@ -196,11 +193,6 @@ public class ProgressStore {
   /** Returns the next sequence that the claim has found for {@code vnode}. */
   public long getClaimedSequence(int vnode) {
     return claimedSequences[vnode - claim.vnodes().start()];
-  }
-
-  /** Returns the lowest epoch that the claim has found. */
-  public long getFirstClaimedEpoch() {
-    return firstClaimedEpoch;
   }
 
   /** Implements {@link SinkConnection#readSequenceSum}. */

@@ -212,7 +212,7 @@ public final class DeadLetterTable {
     IntToLongFunction firstSequences = hasBuckets ? _ -> 0 : progress::getClaimedSequence;
     Statements.visitRows(
         connection,
-        "SELECT _vnode, _seq FROM %s WHERE sink_id IN (%s) AND _vnode >= ? AND _vnode < ? AND _seq >= ? AND _epoch > ?"
+        "SELECT _vnode, _seq FROM %s WHERE sink_id IN (%s) AND _vnode >= ? AND _vnode < ? AND _seq >= ?"
             .formatted(table, joinSinkIds()),
         letter -> {
           int vnode = letter.getInt(1);
@@ -222,8 +222,7 @@ public final class DeadLetterTable {
         },
         vnodes.start(),
         vnodes.end(),
-        IntStream.range(vnodes.start(), vnodes.end()).mapToLong(firstSequences).min().orElse(0),
-        hasBuckets ? progress.getFirstClaimedEpoch() : 0);
+        IntStream.range(vnodes.start(), vnodes.end()).mapToLong(firstSequences).min().orElse(0));
     return Map.copyOf(
         Maps.transformValues(builders, builder -> builder.build().sorted().toArray()));
   }
