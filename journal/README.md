@@ -77,6 +77,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A catch-up after a restart](decisions/pipelined-catch-up.md)
 - [Several open barriers](decisions/planned-barriers.md)
 - [Planned restarts, a larger group and stalled links](decisions/planned-restarts.md)
+- [Plans follow the load, and change little](decisions/plans-follow-load.md)
 - [Keyed PostgreSQL writes from sorted arrays](decisions/postgres-arrays.md)
 - [Updating PostgreSQL rows by ctid](decisions/postgres-row-ids.md)
 - [Read path](decisions/read-path.md)
@@ -92,6 +93,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Review of the tests that changed after release 0.4.0](decisions/review-of-tests-changed-in-0.5.0.md)
 - [Review of the tests that changed after release 0.5.0](decisions/review-of-tests-changed-in-0.6.0.md)
 - [Keeping secrets out of job options](decisions/secret-options.md)
+- [Sharding by group](decisions/sharding-by-group.md)
 - [Showing dead letters, and renewing certificates and passwords](decisions/silent-harm.md)
 - [Simulator](decisions/simulator.md)
 - [A sink's query](decisions/sink-queries.md)
@@ -112,7 +114,9 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [Valkey's commit: merge in the worker, write in a script](decisions/valkey-commit.md)
 - [Valkey's layout, with room for windows, expiry, averages and `shard_by: group_key`](decisions/valkey-layout.md)
 - [The Valkey sink, and the split of the sink API](decisions/valkey-sink.md)
+- [Valkey's commit: a watched transaction whose last script can undo it](decisions/valkey-transaction.md)
 - [Tests that were weakened after a failure](decisions/weakened-tests.md)
+- [Windows: one appended row for each group](decisions/windows.md)
 - [One exchange for each worker and checkpoint](decisions/worker-exchange.md)
 - [Judging workers by their work](decisions/worker-health.md)
 - [Warming up a new worker](decisions/worker-warm-up.md)
@@ -120,7 +124,6 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [A new leader adopts the writers](decisions/writer-adoption.md)
 - [One control path for internal and external writers](decisions/writer-control-path.md)
 - [Writer groups](decisions/writer-groups.md)
-- [Plans follow the load, and change little](decisions/plans-follow-load.md)
 - [Each external checkpoint states its key mapping](decisions/writer-key-mappings.md)
 - [Writing without a zone](decisions/zones.md)
 
@@ -156,6 +159,7 @@ Each entry records a decision, a measurement or a bug, with what was tried and w
 - [What a 50 ms interval costs](measurements/short-intervals.md)
 - [Time bounds after the fixes of 0.5.0](measurements/time-bounds-of-0.5.0.md)
 - [Where the time goes at full size (`e85b3ebb`, release 0.5.0)](measurements/time-table-0.5.0.md)
+- [Where the time goes at full size, with planned barriers, relays and a billion cards (`910a3ed1`)](measurements/time-table-relays.md)
 - [Where the time goes at full size, after the leader's redesign and writer groups (`61cb9b16`)](measurements/time-table-writer-groups.md)
 
 ## bugs/administration

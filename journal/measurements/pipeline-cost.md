@@ -19,3 +19,15 @@ Each commit ran three times, alternately with release 0.5.0, on 32 otherwise idl
 | Valkey's bytes a card | 220 | 150; 153; 145 | |
 
 The host was busy during the release's first run. The workers took about 11,000 ns a row in both versions, the coordinators 1,800 and the blob nodes 1,550.
+
+## `52545344`: columnar parsers, planned barriers, Valkey's transaction
+
+This host was slower, so only the ratios compare with those above.
+
+| ns a row | 0.5.0 | `52545344` | Ratio of the medians |
+|---|---|---|---|
+| Product | 17,683; 18,140; 18,701 | 14,316; 13,730; 14,892 | 0.79 |
+| PostgreSQL | 12,036; 12,856; 12,748 | 9,911; 9,282; 10,155 | 0.78 |
+| Valkey | 13,283; 14,270; 14,074 | 10,468; 9,775; 10,833 | 0.74 |
+| **Total** | 43,002; 45,266; 45,524 | 34,695; 32,787; 35,881 | **0.77** |
+| Valkey's freshness p99, ms | 252; 247; 259 | 216; 213; 239 | |

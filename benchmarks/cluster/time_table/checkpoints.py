@@ -1,5 +1,6 @@
 """Checkpoint latencies and save delays, for each phase and each fault."""
 import bisect
+import itertools
 
 from .run import Interval, Run, format_table, get_percentile
 
@@ -59,16 +60,16 @@ def format_phases(run: Run) -> str:
 
 
 def format_faults(run: Run) -> str:
-    """Lists kills and freezes. Outages and repeated pauses are phases."""
+    """Lists kills and freezes, once if they begin in the same second. Outages and repeated pauses are phases."""
     faults = sorted(
         (fault.start, process, fault)
         for process, faults in run.list_faults().items()
         for fault in faults
         if fault.name in ("kill", "freeze")
     )
-    rows = [
-        [round(start - run.start), f"{fault.name} {process}"]
-        + measure_delays(run, Interval(fault.name, start, fault.end + SETTLING_S))
-        for start, process, fault in faults
-    ]
+    rows = []
+    for (second, name), group in itertools.groupby(faults, lambda entry: (round(entry[0] - run.start), entry[2].name)):
+        (start, process, fault), *others = group
+        label = f"{name} {process}" + (f" and {len(others)} more" if others else "")
+        rows.append([second, label] + measure_delays(run, Interval(name, start, fault.end + SETTLING_S)))
     return format_table(f"Faults, until {SETTLING_S} s after their end", ["Second", "Fault"] + DELAY_HEADER, rows)
